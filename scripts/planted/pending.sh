@@ -7,6 +7,6 @@ plant won-dispute-payable pending pending/PendingFunds 'move(EntryKind.FUNDS_DEF
 plant early-chargeback-missed pending pending/PendingFunds 'earnedBefore(sale) + ' ''
 plant released-twice pending pending/PendingFunds 'if (!funds.isPending()) {' 'if (false) {'
 plant released-early pending pending/PendingFunds 'deadlines.takeDue(nowMs,' 'deadlines.takeDue(nowMs + 500,'
-plant release-times-lost pending pending/PendingFunds 'deadlines.load(in);' 'new DeadlineIndex(archive).load(in);'
+plant release-times-lost pending pending/PendingFunds 'deadlines.load(in);' 'new DeadlineIndex(history).load(in);'
 plant pending-posted-nowhere pending journal/AccountTable 'entry.kind().movesPendingFunds() &&' 'false &&'
 plant released-on-standby lost-releases leader/TimedReleases '&& !isStandingBy()' ''

@@ -108,13 +108,13 @@ public final class Node {
         MessageBatcher unchecked =
                 new MessageBatcher(first, view, (address, packet) -> network.send(0, address, packet));
         lineage = new LineageCheck(first, unchecked, view, self, config.seeds(), storage);
-        StateMachine.Factory all = (reactor, shard, archive) -> shard.id() == Shard.DIRECTORY_ID
+        StateMachine.Factory all = (reactor, shard, history) -> shard.id() == Shard.DIRECTORY_ID
                 ? new Directory(
                         reactor,
                         splittable,
                         placement -> reactors.getFirst().loop().execute(() -> membership.offer(placement)))
                 : new VersionedStateMachine(
-                        stateMachines.create(reactor, shard, archive),
+                        stateMachines.create(reactor, shard, history),
                         () -> view.placement().featureLevel());
         shared = new Replicas.Shared(
                 self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure, lineage);

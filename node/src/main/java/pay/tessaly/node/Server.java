@@ -19,7 +19,7 @@ import pay.tessaly.backoffice.events.EventsExtension;
 import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.backoffice.reconcile.ReconcileExtension;
 import pay.tessaly.backoffice.search.SearchExtension;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Shard;
@@ -116,12 +116,12 @@ public final class Server {
         api = new Api(node, config.adminKey(), routes);
     }
 
-    private StateMachine stateMachine(Reactor reactor, Shard shard, Archive archive) {
+    private StateMachine stateMachine(Reactor reactor, Shard shard, ShardHistory history) {
         var feed = new ShardFeed(new References(reactor.view().placement().clusterName()));
         return StateMachines.create(
-                new ShardContext(reactor, shard, archive, schedulerOf(reactor), feed, lastAnswers),
+                new ShardContext(reactor, shard, history, schedulerOf(reactor), feed, lastAnswers),
                 verifying,
-                books -> extensions(reactor, shard, archive, books, feed));
+                books -> extensions(reactor, shard, history, books, feed));
     }
 
     /** Made on first use, since keys hold the cluster's name, which a new node has yet to learn. */
@@ -149,14 +149,14 @@ public final class Server {
 
     /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
     private List<StateMachineExtension> extensions(
-            Reactor reactor, Shard shard, Archive archive, Books books, ShardFeed feed) {
+            Reactor reactor, Shard shard, ShardHistory history, Books books, ShardFeed feed) {
         List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsOf(reactor));
         List<StateMachineExtension> extensions = new ArrayList<>(List.of(
                 new ReconcileExtension(
                         reactor,
                         shard,
-                        archive,
-                        new Reconciliation(shard.id(), archive, books),
+                        history,
+                        new Reconciliation(shard.id(), history, books),
                         settlements,
                         feed,
                         feedSorter,
@@ -164,7 +164,7 @@ public final class Server {
                 new EventsExtension(
                         reactor,
                         shard,
-                        archive,
+                        history,
                         books.ownership(),
                         config.seal(),
                         receivers,
@@ -172,7 +172,7 @@ public final class Server {
                         meters.of(reactor))));
         if (books instanceof CheckoutBooks checkouts) {
             extensions.add(new SearchExtension(
-                    shard.id(), archive, checkouts.shard(), config.node().logSegmentBytes()));
+                    shard.id(), history, checkouts.shard(), config.node().logSegmentBytes()));
         }
         return extensions;
     }

@@ -39,7 +39,7 @@ final class StateMachines {
         int ledgerShards =
                 site.reactor().view().placement().shards(ShardKinds.LEDGER).size();
         if (site.shard().kind().equals(ShardKinds.LEDGER)) {
-            Ledger ledger = new Ledger(site.archive(), Balances.IN_MEMORY / ledgerShards);
+            Ledger ledger = new Ledger(site.history(), Balances.IN_MEMORY / ledgerShards);
             LedgerDuties.Factory backOffice = (leader, takeSpare) -> new BackOffice(
                     new RunDriver(site.reactor(), leader, ledger.finance(), takeSpare),
                     new Verifier(site.reactor(), site.shard().id(), verifying));
@@ -49,11 +49,11 @@ final class StateMachines {
         Split origin =
                 site.reactor().view().placement().splits().thatMade(site.shard().id());
         Orchestrator orchestrator = new Orchestrator(
-                site.archive(), ledgerShards, origin == null ? new Ownership() : new Ownership(origin.slice()));
+                site.history(), ledgerShards, origin == null ? new Ownership() : new Ownership(origin.slice()));
         var sagas = new ReplicatedSagas(orchestrator, leader -> new CheckoutLeader(site, leader, orchestrator));
         var extended = new ExtendedStateMachine(
                 sagas, extensions.apply(new CheckoutBooks(orchestrator, sagas::effects)), sagas::carryOutEffects);
-        return new SplittableShard(site.reactor(), site.shard(), site.archive(), orchestrator, extended);
+        return new SplittableShard(site.reactor(), site.shard(), site.history(), orchestrator, extended);
     }
 
     private record BackOffice(RunDriver runs, Verifier verifier) implements LedgerDuties {

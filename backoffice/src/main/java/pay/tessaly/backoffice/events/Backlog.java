@@ -8,7 +8,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 
 /**
- * The parts of an archive whose events a webhook has refused or left unanswered. It stays small however many there
+ * The parts of a history whose events a webhook has refused or left unanswered. It stays small however many there
  * are: past a limit the two closest parts become one, and the events between them are sent again.
  */
 final class Backlog {

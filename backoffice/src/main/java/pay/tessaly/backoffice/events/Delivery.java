@@ -11,10 +11,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -26,7 +26,7 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 
 /**
- * Sends one shard's events to one webhook. Nothing queues up, since the events stay in the archive. One that fails has
+ * Sends one shard's events to one webhook. Nothing queues up, since the events stay in the history. One that fails has
  * its first few retries on a timer of its own, and then goes to the {@link Backlog}, which is gone through again and again.
  * New events, timed retries and the backlog take turns, so none of them holds the others up.
  */
@@ -63,7 +63,7 @@ public final class Delivery {
 
     private final Webhook webhook;
     private final @Nullable WebhookSecret secret;
-    private final Archive archive;
+    private final ShardHistory history;
     private final Loop loop;
     private final Leader leader;
     private final Receiver receiver;
@@ -98,7 +98,7 @@ public final class Delivery {
     Delivery(Webhook webhook, DeliveryPosition position, EventsExtension extension, Leader leader) {
         this.webhook = webhook;
         this.leader = leader;
-        archive = extension.archive;
+        history = extension.history;
         loop = extension.reactor.loop();
         String opened = extension.seal.open(webhook.sealedSecret());
         secret = opened == null ? null : new WebhookSecret(opened);
@@ -106,7 +106,7 @@ public final class Delivery {
                 extension.reactor.index(), webhook.url().resolve("/"));
         views = extension.views;
         reactor = extension.reactor;
-        lag = new DeliveryLag(archive, event -> extension.views.apply(event).atMs());
+        lag = new DeliveryLag(history, event -> extension.views.apply(event).atMs());
         window = new DeliveryWindow(
                 loop, () -> extension.reactor.view().newest().shards().size());
         pace = new BackgroundPace(loop, leader);
@@ -152,11 +152,11 @@ public final class Delivery {
         }
     }
 
-    /** Returns whether the archive has more. */
+    /** Returns whether the history has more. */
     private boolean takeNew() {
-        // Only a restore puts the archive back to before a position. At least once allows starting over.
-        next = next == archive.end() ? next : Math.max(0, take(new Backlog.Span(next, Long.MAX_VALUE), Lane.NEW));
-        return next < archive.end();
+        // Only a restore puts the history back to before a position. At least once allows starting over.
+        next = next == history.end() ? next : Math.max(0, take(new Backlog.Span(next, Long.MAX_VALUE), Lane.NEW));
+        return next < history.end();
     }
 
     /** Returns whether the pass goes on. */
@@ -171,7 +171,7 @@ public final class Delivery {
             return false;
         }
         long reached = take(span, Lane.BACKLOG);
-        if (reached >= 0 && reached < Math.min(span.until(), archive.end())) {
+        if (reached >= 0 && reached < Math.min(span.until(), history.end())) {
             backlog.add(new Backlog.Span(reached, span.until()));
         }
         retryFrom = Math.max(span.from() + 1, reached);
@@ -181,7 +181,7 @@ public final class Delivery {
     /** Queues a page of the span's events. Returns where it stopped, or -1 if no record starts the span. */
     private long take(Backlog.Span span, Lane lane) {
         ArrayDeque<Long> positions = new ArrayDeque<>();
-        EventPage page = EventPage.scan(archive, span, PAGE_EVENTS, positions::add);
+        EventPage page = EventPage.scan(history, span, PAGE_EVENTS, positions::add);
         if (page == null) {
             return -1;
         }
@@ -293,7 +293,7 @@ public final class Delivery {
     }
 
     Status status() {
-        return new Status(webhook.name(), archive.end() - position().acknowledged(), problem);
+        return new Status(webhook.name(), history.end() - position().acknowledged(), problem);
     }
 
     void end() {

@@ -1,26 +1,26 @@
 package pay.tessaly.backoffice.events;
 
 import java.util.function.ToLongFunction;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.FinishTime;
 
 /** The age of a webhook's first undelivered event. It goes by the event's own time, so a change of leader doesn't reset it. */
 final class DeliveryLag {
     private static final long NONE = Long.MAX_VALUE;
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final ToLongFunction<Event> timeOf;
     private long delivered = -1;
     private long searchedTo;
     private long oldestMs = NONE;
 
-    DeliveryLag(Archive archive, ToLongFunction<Event> timeOf) {
-        this.archive = archive;
+    DeliveryLag(ShardHistory history, ToLongFunction<Event> timeOf) {
+        this.history = history;
         this.timeOf = timeOf;
     }
 
     /**
-     * Reads one page of the archive at most, and none while the oldest event stays the same.
+     * Reads one page of the history at most, and none while the oldest event stays the same.
      *
      * @param deliveredNow no event before this position is owed
      */
@@ -30,7 +30,7 @@ final class DeliveryLag {
             searchedTo = deliveredNow;
             oldestMs = NONE;
         }
-        EventPage page = oldestMs == NONE && searchedTo < archive.end() ? EventPage.scan(archive, searchedTo, 1) : null;
+        EventPage page = oldestMs == NONE && searchedTo < history.end() ? EventPage.scan(history, searchedTo, 1) : null;
         if (page != null) {
             searchedTo = page.next();
             for (Event oldest : page.events()) {

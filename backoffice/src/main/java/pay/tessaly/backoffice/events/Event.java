@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.LateFact;
@@ -18,7 +18,7 @@ import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Stored;
 import tools.jackson.core.JsonGenerator;
 
-/** One outcome, as its record in the archive. */
+/** One outcome, as its record in the history. */
 public record Event(int kind, String key, byte[] value) implements Encodable {
     public static final List<String> TYPES = List.of(
             "checkout.requires_action",
@@ -63,7 +63,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
     }
 
     /** Null for a record that is no event. A returned payout shows as the payout, and not as its late fact too. */
-    static @Nullable Event of(Archive.Item item) {
+    static @Nullable Event of(ShardHistory.Item item) {
         boolean isEvent = switch (item.kind()) {
             case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
                 true;

@@ -4,31 +4,31 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 
 /**
  * A run of one shard's events.
  *
- * @param more whether the archive goes on after {@code next}
+ * @param more whether the history goes on after {@code next}
  */
 public record EventPage(List<Event> events, long next, boolean more) implements Encodable {
-    /** A ledger shard's archive is mostly entries, and passing these takes a millisecond or two. */
+    /** A ledger shard's history is mostly entries, and passing these takes a millisecond or two. */
     private static final int MAX_RECORDS = 20_000;
 
     /** Null if no record starts at that position. */
-    static @Nullable EventPage scan(Archive archive, long from, int limit) {
-        return scan(archive, new Backlog.Span(from, Long.MAX_VALUE), limit, _ -> {});
+    static @Nullable EventPage scan(ShardHistory history, long from, int limit) {
+        return scan(history, new Backlog.Span(from, Long.MAX_VALUE), limit, _ -> {});
     }
 
     /** @param positions is given each event's */
-    static @Nullable EventPage scan(Archive archive, Backlog.Span span, int limit, LongConsumer positions) {
+    static @Nullable EventPage scan(ShardHistory history, Backlog.Span span, int limit, LongConsumer positions) {
         List<Event> events = new ArrayList<>();
-        long[] next = {archive.end()};
+        long[] next = {history.end()};
         int[] left = {MAX_RECORDS};
-        boolean valid = archive.scan(span.from(), item -> {
+        boolean valid = history.scan(span.from(), item -> {
             Event event = Event.of(item);
             if (left[0]-- == 0 || item.position() >= span.until() || (event != null && events.size() == limit)) {
                 next[0] = item.position();
@@ -40,7 +40,7 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
             }
             return true;
         });
-        return valid ? new EventPage(events, next[0], next[0] < archive.end()) : null;
+        return valid ? new EventPage(events, next[0], next[0] < history.end()) : null;
     }
 
     @Override

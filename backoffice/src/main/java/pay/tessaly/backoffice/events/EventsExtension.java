@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -34,7 +34,7 @@ public final class EventsExtension implements StateMachineExtension {
     private static final long COMMIT_MS = 1000;
 
     final Reactor reactor;
-    final Archive archive;
+    final ShardHistory history;
     final Ownership ownership;
     final Seal seal;
     final Receiver.Factory receivers;
@@ -47,7 +47,7 @@ public final class EventsExtension implements StateMachineExtension {
     public EventsExtension(
             Reactor reactor,
             Shard shard,
-            Archive archive,
+            ShardHistory history,
             Ownership ownership,
             Seal seal,
             Receiver.Factory receivers,
@@ -57,7 +57,7 @@ public final class EventsExtension implements StateMachineExtension {
         this.views = event -> views.apply(event.named(reactor.view().placement().settings()));
         this.reactor = reactor;
         this.shard = shard;
-        this.archive = archive;
+        this.history = history;
         this.ownership = ownership;
         this.seal = seal;
         this.receivers = receivers;
@@ -190,7 +190,7 @@ public final class EventsExtension implements StateMachineExtension {
             Ownership ownership = extension.ownership;
             EventPage page = ownership.isFilling()
                     ? new EventPage(List.of(), position, false)
-                    : EventPage.scan(extension.archive, position == 0 ? ownership.firstOwnPosition() : position, limit);
+                    : EventPage.scan(extension.history, position == 0 ? ownership.firstOwnPosition() : position, limit);
             return page == null
                     ? Verdict.BAD_CURSOR
                     : Reply.of(out -> {
@@ -204,7 +204,7 @@ public final class EventsExtension implements StateMachineExtension {
             boolean vouches =
                     caughtUp && extension.reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_4);
             return new EventsEnd(
-                    ownership.isFilling() ? 0 : extension.archive.end(), vouches ? Kin.of(ownership) : null);
+                    ownership.isFilling() ? 0 : extension.history.end(), vouches ? Kin.of(ownership) : null);
         }
 
         private Reply answer(EventQuery query, boolean caughtUp) {

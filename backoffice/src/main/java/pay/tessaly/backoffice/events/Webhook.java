@@ -11,7 +11,7 @@ import pay.tessaly.cluster.placement.Placement;
 /**
  * An address that is sent events. It is kept among the cluster's settings.
  *
- * @param starts where each shard's archive ended when it was added, in the order of {@link Kinds#shards}
+ * @param starts where each shard's history ended when it was added, in the order of {@link Kinds#shards}
  */
 public record Webhook(
         String id, URI url, List<String> types, String sealedSecret, long createdAtMs, List<Long> starts) {

@@ -1,6 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.LateFact;
@@ -20,7 +20,8 @@ enum FailureRow {
     /** It can't be the failure of what the shard has on record. */
     BREAK;
 
-    static FailureRow judge(Settlements.Row row, OperationRef ref, Books books, Archive archive, WaitingRows rows) {
+    static FailureRow judge(
+            Settlements.Row row, OperationRef ref, Books books, ShardHistory history, WaitingRows rows) {
         Movement failure = row.movement();
         if (failure.type() != Movement.Type.failureOf(ref.kind())) {
             return BREAK;
@@ -28,7 +29,7 @@ enum FailureRow {
         if (!books.declines().contains(ref.owner(), failure.id(), failure.currency(), failure.amount())) {
             return NEWS;
         }
-        Movement booked = LateFact.findMovement(archive, failure.id(), ref.owner(), books.level());
+        Movement booked = LateFact.findMovement(history, failure.id(), ref.owner(), books.level());
         if (booked != null) {
             return booked.fingerprint() == failure.fingerprint() ? DONE : BREAK;
         }

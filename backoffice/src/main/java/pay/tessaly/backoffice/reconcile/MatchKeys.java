@@ -79,7 +79,7 @@ record MatchKeys(References references, int gateways, Books books) {
         return row.movement().fingerprint() + gatewayOf(row);
     }
 
-    /** @param recordKey that of the archive's record which lists it */
+    /** @param recordKey that of the history's record which lists it */
     long of(Booked booked, String recordKey) {
         long fingerprint = booked.movement().fingerprint();
         if (!tellGatewaysApart()) {

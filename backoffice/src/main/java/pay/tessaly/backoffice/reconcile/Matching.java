@@ -12,10 +12,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.extension.CopiedPositions;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
@@ -33,7 +33,7 @@ import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 
 /**
- * Matches one shard's rows against its archive, in the leader's memory. A row and a record that agree cancel out.
+ * Matches one shard's rows against its history, in the leader's memory. A row and a record that agree cancel out.
  * What is left is a break only on proof:
  *
  * <ul>
@@ -73,10 +73,10 @@ final class Matching {
         boolean forward(ReconcileCommand.TakeBack failure);
     }
 
-    /** Where the archive ended at some time. */
+    /** Where the history ended at some time. */
     private record Mark(long atMs, long end) {}
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final Books books;
     private final References references;
     private final Consumer<ReconcileCommand> lateFacts;
@@ -100,14 +100,14 @@ final class Matching {
     private long recordsJudgedMs = NEVER;
 
     Matching(
-            Archive archive,
+            ShardHistory history,
             Reconciliation state,
             References references,
             int gateways,
             Consumer<ReconcileCommand> lateFacts,
             OtherShards others,
             long nowMs) {
-        this.archive = archive;
+        this.history = history;
         this.books = state.books();
         this.references = references;
         this.lateFacts = lateFacts;
@@ -157,7 +157,7 @@ final class Matching {
                 fingerprint -> recordAtByFingerprint.remove(fingerprint) != 0,
                 this::countRow,
                 nowMs,
-                archive.end());
+                history.end());
         changed |= rows.giveUpInherited(cursor.gateway, slice.lastSeq());
         changed |= slice.lastSeq() > cursor.fetchedSeq;
         cursor.fetchedSeq = slice.lastSeq();
@@ -202,13 +202,13 @@ final class Matching {
             return false;
         }
         int[] left = {RECORDS_PER_TURN};
-        long end = archive.end();
-        boolean valid = archive.scan(scanned, item -> {
+        long end = history.end();
+        boolean valid = history.scan(scanned, item -> {
             Booked.forEachIn(item, booked -> onRecord(booked, item));
             scanned = item.next();
             return --left[0] > 0;
         });
-        Invariant.check(valid, "reconciliation's position is one in the archive");
+        Invariant.check(valid, "reconciliation's position is one in the history");
         if (left[0] > 0) {
             scanned = end;
         }
@@ -216,10 +216,10 @@ final class Matching {
     }
 
     private boolean canScan() {
-        return scanned < archive.end() && recordAtByFingerprint.size() < MAX_WAITING_RECORDS;
+        return scanned < history.end() && recordAtByFingerprint.size() < MAX_WAITING_RECORDS;
     }
 
-    private void onRecord(Booked booked, Archive.Item record) {
+    private void onRecord(Booked booked, ShardHistory.Item record) {
         if (!isOwn(booked)) {
             return;
         }
@@ -241,7 +241,7 @@ final class Matching {
         roundDueMs = nowMs + ROUND_MS;
         long completeMs = completeMs();
         if (marks.size() < MAX_MARKS) {
-            marks.add(new Mark(nowMs, archive.end()));
+            marks.add(new Mark(nowMs, history.end()));
         }
         // Rows go first if they can, so that one with a wrong amount isn't at first taken for missing.
         judgeRecords(recordAtByFingerprint.size() < MAX_WAITING_RECORDS ? rowsJudgedMs : completeMs);
@@ -266,7 +266,7 @@ final class Matching {
             Long2LongMap.Entry waiting = each.next();
             long fingerprint = waiting.getLongKey();
             if (waiting.getLongValue() < provenBefore && found.size() < MAX_FINDINGS) {
-                Booked own = Booked.allOf(archive.read(waiting.getLongValue())).stream()
+                Booked own = Booked.allOf(history.read(waiting.getLongValue())).stream()
                         .filter(booked -> MatchKeys.isOf(booked.movement(), fingerprint))
                         .findFirst()
                         .orElseThrow();
@@ -319,15 +319,15 @@ final class Matching {
         String sagaKey = ref.kind() == OperationRef.Kind.REFUND || ref.kind() == OperationRef.Kind.PAYOUT
                 ? Saga.key(ref.owner(), ref.part())
                 : ref.owner();
-        Archive.Item endedLeg =
-                ref.kind() == OperationRef.Kind.CAPTURE ? archive.find(EndedLeg.key(ref.owner(), ref.part())) : null;
+        ShardHistory.Item endedLeg =
+                ref.kind() == OperationRef.Kind.CAPTURE ? history.find(EndedLeg.key(ref.owner(), ref.part())) : null;
         if (endedLeg != null) {
             return reportOnceScanned(straggler, ref, endedLeg);
         }
         if (books.isOpen(sagaKey)) {
             return false;
         }
-        Archive.Item record = archive.find(sagaKey);
+        ShardHistory.Item record = history.find(sagaKey);
         return record == null ? report(row, ref, List.of()) : reportOnceScanned(straggler, ref, record);
     }
 
@@ -345,8 +345,8 @@ final class Matching {
     private boolean judgeLateFact(WaitingRows.Straggler straggler, @Nullable OperationRef ref) {
         Movement fact = straggler.row.movement();
         int gateway = keys.gatewayOf(straggler.row);
-        Archive.Item record = fact.type().isStandalone()
-                ? LateFact.find(archive, fact, gateway, books.level())
+        ShardHistory.Item record = fact.type().isStandalone()
+                ? LateFact.find(history, fact, gateway, books.level())
                 : fact.type().isUnknown() ? null : findLateFact(fact, ref);
         if (record != null) {
             return reportOnceScanned(straggler, ref, record);
@@ -363,15 +363,15 @@ final class Matching {
         return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler.row, ref, List.of());
     }
 
-    private Archive.@Nullable Item findLateFact(Movement about, @Nullable OperationRef ref) {
-        return LateFact.find(archive, about.id(), ref == null ? "" : ref.owner(), books.level());
+    private ShardHistory.@Nullable Item findLateFact(Movement about, @Nullable OperationRef ref) {
+        return LateFact.find(history, about.id(), ref == null ? "" : ref.owner(), books.level());
     }
 
     private boolean judgeFailure(WaitingRows.Straggler straggler, @Nullable OperationRef ref, long nowMs) {
         Settlements.Row row = straggler.row;
         return switch (ref == null
                 ? FailureRow.withoutStep(row, rows)
-                : FailureRow.judge(row, ref, books, archive, rows)) {
+                : FailureRow.judge(row, ref, books, history, rows)) {
             case NEWS -> {
                 book(straggler, new ReconcileCommand.TakeBack(row.movement(), requireNonNull(ref)));
                 yield false;
@@ -413,7 +413,7 @@ final class Matching {
     }
 
     private boolean reportOnceScanned(
-            WaitingRows.Straggler straggler, @Nullable OperationRef ref, Archive.Item record) {
+            WaitingRows.Straggler straggler, @Nullable OperationRef ref, ShardHistory.Item record) {
         straggler.recordAt = record.position();
         return record.position() < scanned && report(straggler.row, ref, Booked.allOf(record));
     }
@@ -466,7 +466,7 @@ final class Matching {
     }
 
     boolean hasScannedAll() {
-        return scanned == archive.end();
+        return scanned == history.end();
     }
 
     boolean hasFindings() {
@@ -498,7 +498,7 @@ final class Matching {
             long fingerprint = in.number();
             long position = scanned - in.number();
             if (books.ownership().isWhole()
-                    || Booked.allOf(archive.read(position)).stream().allMatch(this::isOwn)) {
+                    || Booked.allOf(history.read(position)).stream().allMatch(this::isOwn)) {
                 recordAtByFingerprint.put(fingerprint, position);
             }
         }

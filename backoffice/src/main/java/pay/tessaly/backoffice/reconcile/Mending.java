@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.reconcile.Break;
@@ -26,7 +26,7 @@ final class Mending {
     private static final int RECORDS_PER_TURN = 400;
     private static final int COMMANDS_PER_TURN = 10;
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final Reconciliation state;
     private final References references;
     private final Consumer<ReconcileCommand> propose;
@@ -40,8 +40,8 @@ final class Mending {
     private int lastBreak;
     private boolean proposedAll;
 
-    Mending(Archive archive, Reconciliation state, References references, Consumer<ReconcileCommand> propose) {
-        this.archive = archive;
+    Mending(ShardHistory history, Reconciliation state, References references, Consumer<ReconcileCommand> propose) {
+        this.history = history;
         this.state = state;
         this.references = references;
         this.propose = propose;
@@ -56,13 +56,13 @@ final class Mending {
             return false;
         }
         if (parted == null) {
-            parted = new PartedBreaks(archive, books.shard());
+            parted = new PartedBreaks(history, books.shard());
         }
         if (!parted.read(RECORDS_PER_TURN, resolved -> propose.accept(new ReconcileCommand.PostAgain(resolved)))) {
             return true;
         }
         if (check == null) {
-            check = new ConversionCheck(archive, books.shard());
+            check = new ConversionCheck(history, books.shard());
         }
         if (corrections == null) {
             corrections = check.read(RECORDS_PER_TURN) ? check.corrections().iterator() : null;

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.split.HandoverPart;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.reconcile.Break;
@@ -20,7 +20,7 @@ import pay.tessaly.money.saga.Stored;
  * the shard that did it, since no other can tell who owned the break at that time.
  */
 final class PartedBreaks {
-    private final Archive archive;
+    private final ShardHistory history;
     private final Ownership ownership;
     private final long firstLevelEnd;
 
@@ -31,8 +31,8 @@ final class PartedBreaks {
     private long position;
     private boolean isDone;
 
-    PartedBreaks(Archive archive, Orchestrator shard) {
-        this.archive = archive;
+    PartedBreaks(ShardHistory history, Orchestrator shard) {
+        this.history = history;
         ownership = shard.ownership();
         firstLevelEnd = shard.firstLevelEnd();
         isDone = ownership.isWhole();
@@ -47,7 +47,7 @@ final class PartedBreaks {
         if (!isDone) {
             List<Break> found = new ArrayList<>();
             int[] left = {records};
-            archive.scan(position, item -> {
+            history.scan(position, item -> {
                 if (item.kind() == Stored.HANDOVER) {
                     childrenSoFar.add(HandoverPart.read(item).child());
                 } else if (item.kind() == Stored.BREAK) {

@@ -2,12 +2,12 @@ package pay.tessaly.backoffice.reconcile;
 
 import java.util.List;
 import java.util.concurrent.Executor;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -31,7 +31,7 @@ import pay.tessaly.money.saga.Reply;
 public record ReconcileExtension(
         Reactor reactor,
         Shard shard,
-        Archive archive,
+        ShardHistory history,
         Reconciliation state,
         List<Settlements> feeds,
         ShardFeed shardFeed,

@@ -84,13 +84,13 @@ final class Reconciler implements StateMachineExtension.Duty {
         startedMs = reactor.loop().nowMs();
         proposedAdvances = state.advances();
         var references = new References(reactor.view().placement().clusterName());
-        mending = new Mending(extension.archive(), state, references, this::propose);
+        mending = new Mending(extension.history(), state, references, this::propose);
         failures = new FailureTotals(state, extension.feeds().size());
         resolvedRows = new ResolvedRows(state, extension.feeds().size());
         courier = new FailureCourier(
                 reactor, extension.shard().id(), state, extension.feeds().size(), backup, this::propose);
         matching = new Matching(
-                extension.archive(), state, references, extension.feeds().size(), this::propose, courier, startedMs);
+                extension.history(), state, references, extension.feeds().size(), this::propose, courier, startedMs);
         witness = new FeedWitness(matching, extension.feeds(), references, state.breaks(), () -> committedUpToMs);
         stopWitnessing = extension.shardFeed().attach(witness);
         stopMeasuring = extension.meters().watch(this::measure);
@@ -387,7 +387,7 @@ final class Reconciler implements StateMachineExtension.Duty {
                 committedUpToMs == Matching.NEVER || isBehind
                         ? ShardStatus.UNKNOWN
                         : reactor.loop().nowMs() - committedUpToMs,
-                rests ? extension.archive().end() : ShardStatus.UNKNOWN,
+                rests ? extension.history().end() : ShardStatus.UNKNOWN,
                 matching.cursors().stream()
                         .map(cursor -> new ShardStatus.Feed(cursor.takenSeq, cursor.problem))
                         .toList(),

@@ -10,7 +10,7 @@ import pay.tessaly.money.reconcile.Sums;
  * How one shard's reconciliation stands.
  *
  * @param lagMs the age of the oldest thing that it may not have looked at, or {@link #UNKNOWN}
- * @param restsAt if it has nothing in flight or uncommitted, the end of its archive; otherwise {@link #UNKNOWN}
+ * @param restsAt if it has nothing in flight or uncommitted, the end of its history; otherwise {@link #UNKNOWN}
  * @param besideFeeds for each gateway, what the shard's late failures and resolved rows add to its balance. It is empty below V0_4
  */
 public record ShardStatus(

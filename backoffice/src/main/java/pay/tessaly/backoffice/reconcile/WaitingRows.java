@@ -51,7 +51,7 @@ final class WaitingRows {
     }
 
     /** @param afterMs the feed had none of these rows then */
-    private record Batch(int gateway, boolean isApart, byte[] rows, long afterMs, long arrivedMs, long archiveEnd) {}
+    private record Batch(int gateway, boolean isApart, byte[] rows, long afterMs, long arrivedMs, long historyEnd) {}
 
     private final Long2LongOpenHashMap placeByFingerprint = new Long2LongOpenHashMap();
     private final Long2ObjectOpenHashMap<Straggler> stragglers = new Long2ObjectOpenHashMap<>();
@@ -123,7 +123,7 @@ final class WaitingRows {
             LongPredicate matches,
             Consumer<Decoder> matched,
             long nowMs,
-            long archiveEnd) {
+            long historyEnd) {
         boolean isApart = keys.tellGatewaysApart();
         for (Decoder in = new Decoder(rows); in.remaining() > 0; ) {
             long seq = in.number();
@@ -142,7 +142,7 @@ final class WaitingRows {
             }
         }
         if (rows.length > 0) {
-            batches.add(new Batch(cursor.gateway, isApart, rows, cursor.completeMs, nowMs, archiveEnd));
+            batches.add(new Batch(cursor.gateway, isApart, rows, cursor.completeMs, nowMs, historyEnd));
         }
     }
 
@@ -174,7 +174,7 @@ final class WaitingRows {
         }
         while (!batches.isEmpty()
                 && batches.getFirst().arrivedMs <= arrivedByMs
-                && batches.getFirst().archiveEnd <= scanned) {
+                && batches.getFirst().historyEnd <= scanned) {
             Batch batch = batches.remove();
             for (Decoder in = new Decoder(batch.rows); in.remaining() > 0; ) {
                 long place = place(batch.gateway, in.number());

@@ -4,10 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Refund;
 
 /**
@@ -26,7 +26,7 @@ final class Indexer {
     /** A step that has sorted this many starts on no further bucket. */
     private static final int MAX_SORTED_POSTINGS = 4096;
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final StoredRuns stored;
     private final int stretchBytes;
     private final Consumer<StoredRuns.Piece> propose;
@@ -41,8 +41,8 @@ final class Indexer {
     private long[] bucket = {};
     private int sentOfBucket;
 
-    Indexer(Archive archive, StoredRuns stored, int stretchBytes, Consumer<StoredRuns.Piece> propose) {
-        this.archive = archive;
+    Indexer(ShardHistory history, StoredRuns stored, int stretchBytes, Consumer<StoredRuns.Piece> propose) {
+        this.history = history;
         this.stored = stored;
         this.stretchBytes = Math.min(stretchBytes, Postings.MAX_STRETCH_BYTES);
         this.propose = propose;
@@ -56,7 +56,7 @@ final class Indexer {
     }
 
     long behindBytes() {
-        return archive.end() - stretches.getLast().end;
+        return history.end() - stretches.getLast().end;
     }
 
     /** Returns whether there was anything worth a step. */
@@ -90,7 +90,7 @@ final class Indexer {
         }
         Postings filling = stretches.getLast();
         long until = filling.end + STEP_BYTES;
-        boolean wasAtRecord = archive.scan(filling.end, item -> {
+        boolean wasAtRecord = history.scan(filling.end, item -> {
             if (item.position() - filling.start >= stretchBytes || postings >= MAX_POSTINGS) {
                 stretches.add(new Postings(item.position()));
                 filling.end = item.position();
@@ -104,12 +104,12 @@ final class Indexer {
         Invariant.check(wasAtRecord, "a stretch ends at a record");
         if (filling.end == 0) {
             // Position 0 stands for the first record, and there is none yet.
-            filling.end = archive.end();
+            filling.end = history.end();
         }
         return true;
     }
 
-    private void index(Archive.Item item, Postings filling) {
+    private void index(ShardHistory.Item item, Postings filling) {
         Encodable subject = Term.subjectOf(item);
         if (subject != null) {
             Term.forEachOf(subject, (field, text) -> {

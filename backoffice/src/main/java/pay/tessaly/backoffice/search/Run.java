@@ -2,10 +2,10 @@ package pay.tessaly.backoffice.search;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongPredicate;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 
 /**
  * The sorted {@link Postings} of one stretch of history, stored later in that same history. They are cut into pages, and a
@@ -40,9 +40,9 @@ record Run(long start, long latestRefundMs, long table) implements Encodable {
     }
 
     /** See {@link Postings#visit}. */
-    boolean visit(Archive archive, long hash, long before, LongPredicate visitor) {
+    boolean visit(ShardHistory history, long hash, long before, LongPredicate visitor) {
         Postings.Range range = Postings.Range.of(hash, start, before);
-        Decoder in = archive.read(table).value();
+        Decoder in = history.read(table).value();
         LongArrayList firsts = readRising(in);
         LongArrayList pages = readRising(in);
         for (int page = firsts.size() - 1; page >= 0; page--) {
@@ -50,7 +50,7 @@ record Run(long start, long latestRefundMs, long table) implements Encodable {
                 continue;
             }
             LongArrayList postings =
-                    readRising(archive.read(pages.getLong(page)).value());
+                    readRising(history.read(pages.getLong(page)).value());
             for (int i = postings.size() - 1; i >= 0; i--) {
                 long posting = postings.getLong(i);
                 if (range.contains(posting) && !visitor.test(start + posting - range.first())) {

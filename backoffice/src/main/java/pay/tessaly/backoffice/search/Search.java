@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Refund;
@@ -36,7 +36,7 @@ final class Search {
     private static final long IN_MEMORY = 1L << 62;
     private static final int TIE_BITS = 19;
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final Orchestrator shard;
     private final SearchQuery query;
     private final Term term;
@@ -47,8 +47,8 @@ final class Search {
     /** All from here up has been looked at. */
     private long next;
 
-    Search(Archive archive, Orchestrator shard, SearchQuery query) {
-        this.archive = archive;
+    Search(ShardHistory history, Orchestrator shard, SearchQuery query) {
+        this.history = history;
         this.shard = shard;
         this.query = query;
         term = query.term();
@@ -111,7 +111,7 @@ final class Search {
                 : 0;
         for (Run run : stored.runs().reversed()) {
             if (run.start() < next && run.latestRefundMs() >= refundsFromMs) {
-                if (++runs > MAX_RUNS || !run.visit(archive, term.hash(), next, this::visitRecord)) {
+                if (++runs > MAX_RUNS || !run.visit(history, term.hash(), next, this::visitRecord)) {
                     return false;
                 }
                 next = run.start();
@@ -128,7 +128,7 @@ final class Search {
             return false;
         }
         next = position;
-        Archive.Item item = archive.read(position);
+        ShardHistory.Item item = history.read(position);
         Encodable subject = requireNonNull(Term.subjectOf(item));
         if (term.isIn(subject) && isLatest(item)) {
             add(position, subject);
@@ -137,9 +137,9 @@ final class Search {
     }
 
     /** A checkout has a record for each time that it was parked or restated, and may be in memory again. */
-    private boolean isLatest(Archive.Item item) {
+    private boolean isLatest(ShardHistory.Item item) {
         return !shard.isInMemory(item.key())
-                && requireNonNull(archive.find(item.key())).position() == item.position();
+                && requireNonNull(history.find(item.key())).position() == item.position();
     }
 
     private void add(long place, Encodable subject) {

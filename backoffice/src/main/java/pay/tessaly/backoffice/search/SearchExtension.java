@@ -2,12 +2,12 @@ package pay.tessaly.backoffice.search;
 
 import java.util.List;
 import java.util.function.Consumer;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.backup.BackupHold;
@@ -28,18 +28,18 @@ public final class SearchExtension implements StateMachineExtension {
     private static final long STEP_PAUSE_MS = 5;
 
     private final int shardId;
-    private final Archive archive;
+    private final ShardHistory history;
     private final Orchestrator shard;
     private final int stretchBytes;
     private final StoredRuns stored;
 
     /** @param stretchBytes how much history a run covers */
-    public SearchExtension(int shardId, Archive archive, Orchestrator shard, int stretchBytes) {
+    public SearchExtension(int shardId, ShardHistory history, Orchestrator shard, int stretchBytes) {
         this.shardId = shardId;
-        this.archive = archive;
+        this.history = history;
         this.shard = shard;
         this.stretchBytes = stretchBytes;
-        stored = new StoredRuns(archive);
+        stored = new StoredRuns(history);
     }
 
     public static Encodable addressed(Encodable message) {
@@ -88,7 +88,7 @@ public final class SearchExtension implements StateMachineExtension {
 
         Indexing(Leader leader) {
             this.leader = leader;
-            indexer = new Indexer(archive, stored, stretchBytes, piece -> leader.propose(addressed(piece)));
+            indexer = new Indexer(history, stored, stretchBytes, piece -> leader.propose(addressed(piece)));
         }
 
         /** While commits are slow it takes one step a tick. */
@@ -115,7 +115,7 @@ public final class SearchExtension implements StateMachineExtension {
             Ownership ownership = shard.ownership();
             Hits hits = ownership.isFilling()
                     ? new Hits(List.of(), query.before(), true)
-                    : new Search(archive, shard, query).run(indexer, stored);
+                    : new Search(history, shard, query).run(indexer, stored);
             return Reply.of(out -> {
                 hits.write(out);
                 new Searched(shardId, ownership.isFilling(), ownership.lastHeir()).write(out);

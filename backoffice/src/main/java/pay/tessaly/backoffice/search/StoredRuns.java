@@ -3,10 +3,10 @@ package pay.tessaly.backoffice.search;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 
 /**
@@ -32,7 +32,7 @@ final class StoredRuns implements Encodable {
         }
     }
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final List<Run> runs = new ArrayList<>();
 
     /** The table of the run that is arriving. */
@@ -41,8 +41,8 @@ final class StoredRuns implements Encodable {
     private LongArrayList pages = new LongArrayList();
     private long end;
 
-    StoredRuns(Archive archive) {
-        this.archive = archive;
+    StoredRuns(ShardHistory history) {
+        this.history = history;
     }
 
     /** Oldest first. */
@@ -68,10 +68,10 @@ final class StoredRuns implements Encodable {
             Decoder postings = new Decoder(page);
             postings.count();
             firsts.add(postings.number());
-            pages.add(archive.append(Stored.SEARCH_PAGE, Archive.NO_KEY, out -> out.raw(page, 0, page.length)));
+            pages.add(history.append(Stored.SEARCH_PAGE, ShardHistory.NO_KEY, out -> out.raw(page, 0, page.length)));
         }
         if (piece.end != 0) {
-            long table = archive.append(Stored.SEARCH_RUN, Archive.NO_KEY, this::writeTable);
+            long table = history.append(Stored.SEARCH_RUN, ShardHistory.NO_KEY, this::writeTable);
             runs.add(new Run(end, piece.latestRefundMs, table));
             end = piece.end;
             firsts.clear();

@@ -3,11 +3,11 @@ package pay.tessaly.backoffice.search;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
@@ -39,7 +39,7 @@ public record Term(Field field, String text) implements Encodable {
     }
 
     /** The checkout, refund or late fact in a record, or null. It uses the record's value up. */
-    static @Nullable Encodable subjectOf(Archive.Item item) {
+    static @Nullable Encodable subjectOf(ShardHistory.Item item) {
         return switch (item.kind()) {
             case Stored.CHECKOUT, Stored.PARKED, Stored.RESTATED -> Checkout.read(item.key(), item.value());
             case Stored.REFUND -> Refund.read(item.key(), item.value());

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.RemoteReplica;
@@ -163,7 +163,7 @@ final class Verification {
         long before = check.entries();
         int left = STEP_ITEMS;
         for (; left > 0 && records.position() < subject.snapshot.historyEnd(); left--) {
-            Archive.Item item = records.next();
+            ShardHistory.Item item = records.next();
             if (item == null) {
                 break;
             }

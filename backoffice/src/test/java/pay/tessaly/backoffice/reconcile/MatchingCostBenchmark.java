@@ -9,11 +9,11 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.HttpSettlements;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.http.Headers;
@@ -42,15 +42,15 @@ class MatchingCostBenchmark {
     private static final int LEGS = 4;
     private static final References REFERENCES = new References("jgzoigr4my");
 
-    private final Archive archive = new ListArchive();
-    private final Orchestrator shard = new Orchestrator(archive, 1);
+    private final ShardHistory history = new ListHistory();
+    private final Orchestrator shard = new Orchestrator(history, 1);
     private final ArrayDeque<GatewayCall> calls = new ArrayDeque<>();
     private long seq;
 
     @Test
     void measure() {
-        Reconciliation state = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
-        Matching matching = new Matching(archive, state, REFERENCES, 1, _ -> {}, new OnlyShard(), 0);
+        Reconciliation state = new Reconciliation(1, history, new CheckoutBooks(shard, () -> Effects.NONE));
+        Matching matching = new Matching(history, state, REFERENCES, 1, _ -> {}, new OnlyShard(), 0);
         long readerNs = 0;
         long leaderNs = 0;
         for (int second = 0; second < SECONDS; second++) {

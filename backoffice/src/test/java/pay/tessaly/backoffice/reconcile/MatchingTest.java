@@ -14,10 +14,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
@@ -44,11 +44,11 @@ import pay.tessaly.money.saga.Stored;
 class MatchingTest {
     private static final References REFERENCES = new References("test");
 
-    private final Archive archive = new ListArchive();
-    private final Ledger ledger = new Ledger(archive);
+    private final ShardHistory history = new ListHistory();
+    private final Ledger ledger = new Ledger(history);
     private final List<List<Settlements.Row>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
     private final boolean[] down = new boolean[2];
-    private Reconciliation state = new Reconciliation(1, archive, new PayoutBooks(ledger));
+    private Reconciliation state = new Reconciliation(1, history, new PayoutBooks(ledger));
     private long nowMs = 1_000_000;
     private Matching matching = lead();
 
@@ -167,7 +167,7 @@ class MatchingTest {
         assertThat(List.of(balance(Account.GATEWAY_FEES), balance(Account.PAYABLE)))
                 .containsExactly(-14L, Split.MAX_AMOUNT + 10);
         Set<String> eventKeys = new HashSet<>();
-        archive.scan(0, item -> item.kind() != Stored.LATE_FACT || eventKeys.add(item.key()));
+        history.scan(0, item -> item.kind() != Stored.LATE_FACT || eventKeys.add(item.key()));
         assertThat(eventKeys).hasSize(4);
     }
 
@@ -482,7 +482,7 @@ class MatchingTest {
     void aBatchOfFeesIsNotProposedAllAtOnce() {
         upgrade();
         List<ReconcileCommand> uncommitted = new ArrayList<>();
-        matching = new Matching(archive, state, REFERENCES, 2, uncommitted::add, new OnlyShard(), nowMs);
+        matching = new Matching(history, state, REFERENCES, 2, uncommitted::add, new OnlyShard(), nowMs);
         IntStream.range(0, 30_000).forEach(_ -> listFee());
 
         pass(1);
@@ -496,12 +496,12 @@ class MatchingTest {
     }
 
     private Matching lead() {
-        return new Matching(archive, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), new OnlyShard(), nowMs);
+        return new Matching(history, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), new OnlyShard(), nowMs);
     }
 
     private void failOver() {
         byte[] image = state.toBytes();
-        state = new Reconciliation(1, archive, new PayoutBooks(ledger));
+        state = new Reconciliation(1, history, new PayoutBooks(ledger));
         state.load(new Decoder(image));
         matching = lead();
     }

@@ -11,11 +11,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.split.HandoverPart;
 import pay.tessaly.money.checkout.Checkout;
@@ -40,9 +40,9 @@ class MendingTest {
     private static final References REFERENCES = new References("test");
     private static final OperationRef CAPTURE = new OperationRef(OperationRef.Kind.CAPTURE, "c", "a", 1);
 
-    private final Archive archive = new ListArchive();
-    private final Orchestrator shard = new Orchestrator(archive, 1);
-    private Reconciliation state = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
+    private final ShardHistory history = new ListHistory();
+    private final Orchestrator shard = new Orchestrator(history, 1);
+    private Reconciliation state = new Reconciliation(1, history, new CheckoutBooks(shard, () -> Effects.NONE));
 
     @ParameterizedTest
     @EnumSource(names = {"OPEN", "WRITE_OFF", "SELLER"})
@@ -84,7 +84,7 @@ class MendingTest {
             tell("won2", Movement.Type.CHARGEBACK_REVERSAL, second);
         }
         shard.ownership().halve(2);
-        HandoverPart.appendAll(archive, 2, new byte[1]);
+        HandoverPart.appendAll(history, 2, new byte[1]);
         tell("won2", Movement.Type.CHARGEBACK_REVERSAL, second);
 
         upgrade(FeatureLevel.V0_4);
@@ -104,9 +104,9 @@ class MendingTest {
         chargeBackTwoOrders(here, idIn(HashSlice.WHOLE.given()));
         upgrade(FeatureLevel.V0_3);
         shard.ownership().halve(1);
-        HandoverPart.appendAll(archive, 1, new byte[1]);
+        HandoverPart.appendAll(history, 1, new byte[1]);
         byte[] image = state.toBytes();
-        state = new Reconciliation(2, archive, new CheckoutBooks(shard, () -> Effects.NONE));
+        state = new Reconciliation(2, history, new CheckoutBooks(shard, () -> Effects.NONE));
         state.upgrade(FeatureLevel.V0_3);
         state.load(new Decoder(image));
         var capture = new OperationRef(OperationRef.Kind.CAPTURE, here, "a", 1);
@@ -161,7 +161,7 @@ class MendingTest {
     }
 
     private void mend(Consumer<ReconcileCommand> propose) {
-        Mending mending = new Mending(archive, state, REFERENCES, propose);
+        Mending mending = new Mending(history, state, REFERENCES, propose);
         for (boolean more = true; more; ) {
             more = mending.work();
         }

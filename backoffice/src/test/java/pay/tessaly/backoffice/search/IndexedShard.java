@@ -4,11 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
@@ -22,7 +22,7 @@ import pay.tessaly.money.saga.Outcome;
 public final class IndexedShard {
     private static final int LEGS = 4;
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final int stretchBytes;
     private final Orchestrator orchestrator;
     private final ArrayDeque<StoredRuns.Piece> proposed = new ArrayDeque<>();
@@ -31,13 +31,13 @@ public final class IndexedShard {
     private long nowMs = 1_800_000_000_000L;
     private long entries;
 
-    public IndexedShard(Archive archive, int stretchBytes) {
-        this.archive = archive;
+    public IndexedShard(ShardHistory history, int stretchBytes) {
+        this.history = history;
         this.stretchBytes = stretchBytes;
-        orchestrator = new Orchestrator(archive, 1);
+        orchestrator = new Orchestrator(history, 1);
         orchestrator.upgrade(FeatureLevel.V0_3);
-        stored = new StoredRuns(archive);
-        indexer = new Indexer(archive, stored, stretchBytes, proposed::add);
+        stored = new StoredRuns(history);
+        indexer = new Indexer(history, stored, stretchBytes, proposed::add);
     }
 
     /** Of the authorization if {@code leg} is -1. It has the length of the simulated gateway's. */
@@ -89,9 +89,9 @@ public final class IndexedShard {
     /** The new one has only the replicated state. */
     void changeLeader() {
         Decoder image = new Decoder(stored.toBytes());
-        stored = new StoredRuns(archive);
+        stored = new StoredRuns(history);
         stored.load(image);
-        indexer = new Indexer(archive, stored, stretchBytes, proposed::add);
+        indexer = new Indexer(history, stored, stretchBytes, proposed::add);
     }
 
     public int runs() {
@@ -99,7 +99,7 @@ public final class IndexedShard {
     }
 
     public Hits ask(Term term, long before, int limit) {
-        Hits hits = new Search(archive, orchestrator, new SearchQuery(term, before, limit)).run(indexer, stored);
+        Hits hits = new Search(history, orchestrator, new SearchQuery(term, before, limit)).run(indexer, stored);
         return Hits.read(new Decoder(hits.toBytes()));
     }
 

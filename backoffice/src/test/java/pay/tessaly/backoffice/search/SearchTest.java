@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import pay.tessaly.backoffice.reconcile.ListArchive;
+import pay.tessaly.backoffice.reconcile.ListHistory;
 
 class SearchTest {
     private static Term shopper(String id) {
@@ -20,7 +20,7 @@ class SearchTest {
     @ParameterizedTest
     @ValueSource(ints = {20, 1000, 100_000})
     void pagesGiveEachOfABusyShoppersCheckoutsOnceAndNewestFirst(int stretch) {
-        IndexedShard shard = new IndexedShard(new ListArchive(), stretch);
+        IndexedShard shard = new IndexedShard(new ListHistory(), stretch);
         IntStream.range(0, 3000).forEach(number -> {
             shard.sell("c" + number, number % 10 == 0 ? "u" + number : "guest");
             shard.index();
@@ -44,7 +44,7 @@ class SearchTest {
             first = byPosting.put(
                     Postings.Range.of(shopper(second).hash(), 0, 0).first(), second);
         }
-        IndexedShard shard = new IndexedShard(new ListArchive(), 100);
+        IndexedShard shard = new IndexedShard(new ListHistory(), 100);
         shard.sell("of-first", first);
         shard.sell("of-second", second);
 
@@ -53,7 +53,7 @@ class SearchTest {
 
     @Test
     void aRunThatItsLeaderLeftHalfStoredIsMadeAgain() {
-        IndexedShard shard = new IndexedShard(new ListArchive(), 3000);
+        IndexedShard shard = new IndexedShard(new ListHistory(), 3000);
         IntStream.range(0, 3100).forEach(number -> shard.sell("c" + number, "u" + number));
         IntStream.range(0, 3).forEach(_ -> shard.step());
         assertThat(shard.runs()).isZero();
@@ -71,7 +71,7 @@ class SearchTest {
 
     @Test
     void anIndexThatIsBehindSaysSo() {
-        IndexedShard shard = new IndexedShard(new ListArchive(), 20);
+        IndexedShard shard = new IndexedShard(new ListHistory(), 20);
         IntStream.range(0, 200).forEach(number -> shard.sell("c" + number, "u"));
         assertThat(shard.ask(shopper("u"), SearchQuery.FROM_THE_TOP, 1).isComplete())
                 .isFalse();

@@ -1,8 +1,8 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.function.Supplier;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogPosition;
 
@@ -19,10 +19,10 @@ public record Inspection(
         boolean leased,
         LogPosition applied,
         Encodable machine,
-        Supplier<Archive> history,
+        Supplier<ShardHistory> historySource,
         StateMachine lagging) {
     /** As of {@code applied}. For this or the machine a follower that lags catches up, and stops if it meets damage. */
-    public Archive archive() {
-        return history.get();
+    public ShardHistory history() {
+        return historySource.get();
     }
 }

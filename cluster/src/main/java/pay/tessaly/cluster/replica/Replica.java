@@ -71,7 +71,7 @@ final class Replica {
 
     private void onLoaded(byte[] image) {
         guarded(() -> {
-            StateMachine loaded = shared.stateMachines().create(reactor, shard(), store.archive());
+            StateMachine loaded = shared.stateMachines().create(reactor, shard(), store.history());
             if (image.length > 0) {
                 loaded.load(new Decoder(image));
             }
@@ -305,7 +305,7 @@ final class Replica {
                         out -> guarded(() -> applier.write(out)),
                         () -> {
                             guarded(applier::current);
-                            return store.archive();
+                            return store.history();
                         },
                         applier.lagging());
     }

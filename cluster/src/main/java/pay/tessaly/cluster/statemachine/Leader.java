@@ -22,12 +22,12 @@ public interface Leader {
     /** The index of the last entry that has committed in this term as leader. */
     long lastEntry();
 
-    /** Runs a task that may read the archive, unless the term as leader ends first. */
+    /** Runs a task that may read the history, unless the term as leader ends first. */
     void later(long delayMs, Runnable task);
 
     /**
      * Like {@link #later}, as soon as it can. It is for an answer from the gateway or another shard, which may come when
-     * the archive is closed or damaged.
+     * the history is closed or damaged.
      */
     default void ifLeading(Runnable task) {
         later(0, task);

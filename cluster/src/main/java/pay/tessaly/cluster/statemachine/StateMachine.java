@@ -1,22 +1,22 @@
 package pay.tessaly.cluster.statemachine;
 
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * A shard's deterministic state machine. Its binary form is its image: all of its state that isn't in the archive.
+ * A shard's deterministic state machine. Its binary form is its image: all of its state that isn't in the history.
  * It lives on one reactor.
  */
 public interface StateMachine extends Encodable {
     /** Makes an empty state machine. */
     @FunctionalInterface
     interface Factory {
-        StateMachine create(Reactor reactor, Shard shard, Archive archive);
+        StateMachine create(Reactor reactor, Shard shard, ShardHistory history);
     }
 
     /** @param result where to write the answer, if someone is waiting for it here */

@@ -3,16 +3,16 @@ package pay.tessaly.cluster.store;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.KeyPositions;
 
-/** A shard's archive as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
-final class History implements Archive {
+/** A shard's history as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
+final class History implements ShardHistory {
     private static final int BLOCK_BYTES = 128 << 10;
     private static final int USUAL_RECORD_BYTES = 512;
 

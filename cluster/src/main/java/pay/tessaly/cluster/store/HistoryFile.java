@@ -8,8 +8,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.KeyPositions;
@@ -193,7 +193,7 @@ final class HistoryFile {
             KeyPositions positions = new KeyPositions();
             Decoder in = new Decoder(read(position, (int) Math.min(end - position, INDEX_STEP_BYTES)));
             long from = position;
-            for (Archive.Item item = next(in, position); item != null; item = next(in, position)) {
+            for (ShardHistory.Item item = next(in, position); item != null; item = next(in, position)) {
                 if (!item.key().isEmpty()) {
                     positions.add(item.key(), position);
                 }
@@ -214,12 +214,13 @@ final class HistoryFile {
     }
 
     /** The record that {@code in} is at, or null if it is cut short or damaged. */
-    static Archive.@Nullable Item next(Decoder in, long position) {
+    static ShardHistory.@Nullable Item next(Decoder in, long position) {
         int before = in.remaining();
         Decoder record = before == 0 ? null : in.checked();
         return record == null
                 ? null
-                : new Archive.Item(position, position + before - in.remaining(), record.count(), record.text(), record);
+                : new ShardHistory.Item(
+                        position, position + before - in.remaining(), record.count(), record.text(), record);
     }
 
     CorruptException corrupt(long position) {

@@ -3,8 +3,8 @@ package pay.tessaly.cluster.store;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.KeyPositions;
 
 /**
@@ -13,15 +13,15 @@ import pay.tessaly.cluster.host.KeyPositions;
  */
 final class RecentKeys {
     private final Long2LongOpenHashMap positions;
-    private final LongFunction<Archive.Item> records;
+    private final LongFunction<ShardHistory.Item> records;
 
     private KeyPositions added;
 
-    RecentKeys(LongFunction<Archive.Item> records) {
+    RecentKeys(LongFunction<ShardHistory.Item> records) {
         this(0, new KeyPositions(), records);
     }
 
-    private RecentKeys(int expected, KeyPositions added, LongFunction<Archive.Item> records) {
+    private RecentKeys(int expected, KeyPositions added, LongFunction<ShardHistory.Item> records) {
         positions = new Long2LongOpenHashMap(expected);
         this.added = added;
         this.records = records;
@@ -42,9 +42,9 @@ final class RecentKeys {
         added.add(key, position);
     }
 
-    Archive.@Nullable Item find(String key) {
+    ShardHistory.@Nullable Item find(String key) {
         for (long hash = HashRange.hash(key); positions.containsKey(hash); hash++) {
-            Archive.Item item = records.apply(positions.get(hash));
+            ShardHistory.Item item = records.apply(positions.get(hash));
             if (item.key().equals(key)) {
                 return item;
             }

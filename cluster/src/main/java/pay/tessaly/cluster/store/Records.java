@@ -1,8 +1,8 @@
 package pay.tessaly.cluster.store;
 
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.ShardHistory;
 
 /** Reads a stretch of history that came from another replica. */
 public final class Records {
@@ -18,8 +18,8 @@ public final class Records {
     }
 
     /** Null after the last whole record. */
-    public Archive.@Nullable Item next() {
-        Archive.Item item = HistoryFile.next(in, position);
+    public ShardHistory.@Nullable Item next() {
+        ShardHistory.Item item = HistoryFile.next(in, position);
         if (item != null) {
             position = item.next();
         }

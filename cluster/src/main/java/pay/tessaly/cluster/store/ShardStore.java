@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Loop;
 
@@ -179,7 +179,7 @@ public final class ShardStore {
         return log;
     }
 
-    public Archive archive() {
+    public ShardHistory history() {
         return requireNonNull(history);
     }
 
@@ -191,7 +191,7 @@ public final class ShardStore {
         Encoder image = new Encoder(imageBytes + imageBytes / 4);
         machine.write(image);
         imageBytes = image.size();
-        return new Snapshot(state.applied, state.appliedMark, archive().end(), image.toBytes());
+        return new Snapshot(state.applied, state.appliedMark, history().end(), image.toBytes());
     }
 
     /** Saves the machine if the write-ahead log has grown enough, so that the log can be trimmed. */
@@ -301,7 +301,7 @@ public final class ShardStore {
     /** Where copying a peer's history can start. */
     public long startCopy() {
         requireNonNull(history).flush();
-        return archive().end();
+        return history().end();
     }
 
     /** Synced a few megabytes at a time, since one large sync would hold up the write-ahead log's. */

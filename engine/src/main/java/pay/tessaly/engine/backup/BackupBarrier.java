@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.zip.CRC32C;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -63,7 +63,7 @@ public final class BackupBarrier {
 
     private final Loop loop;
     private final Leader leader;
-    private final Archive archive;
+    private final ShardHistory history;
     private final boolean needsHold;
     private final Map<Long, Hold> holds = new HashMap<>();
     private final Map<Long, Hold> lapsed = new HashMap<>();
@@ -71,10 +71,10 @@ public final class BackupBarrier {
     private long holdMs = USUAL_HOLD_MS;
     private long measuredMs;
 
-    public BackupBarrier(Loop loop, Leader leader, Archive archive, boolean needsHold) {
+    public BackupBarrier(Loop loop, Leader leader, ShardHistory history, boolean needsHold) {
         this.loop = loop;
         this.leader = leader;
-        this.archive = archive;
+        this.history = history;
         this.needsHold = needsHold;
     }
 
@@ -105,7 +105,7 @@ public final class BackupBarrier {
                 return Answer.unavailable("a shard changed its leader or was slow while the backup began");
             }
             byte[] image = leader.image();
-            cut = new Kept(Taken.of(archive.end(), image), image, loop.nowMs() + KEEP_UNREAD_MS);
+            cut = new Kept(Taken.of(history.end(), image), image, loop.nowMs() + KEEP_UNREAD_MS);
             kept.put(id, cut);
             if (kept.size() > MAX_KEPT) {
                 kept.pollFirstEntry();

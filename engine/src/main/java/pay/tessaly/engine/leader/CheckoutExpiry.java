@@ -19,14 +19,14 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 
 /**
- * A leader's part in timing checkouts out. A million holds may end in one second, so they are woken from the archive a
+ * A leader's part in timing checkouts out. A million holds may end in one second, so they are woken from the history a
  * few at a time, and voided with what the gateway can spare. Nothing here needs saving: a woken hold stays in memory,
  * where the next leader finds it.
  */
 final class CheckoutExpiry {
     private static final long SCAN_EVERY_MS = 1000;
 
-    /** Each step reads the archive on every replica's event loop, so steps are small and apart. */
+    /** Each step reads the history on every replica's event loop, so steps are small and apart. */
     private static final long STEP_EVERY_MS = 10;
 
     private static final int DEADLINES_A_STEP = 64;

@@ -59,7 +59,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     public CheckoutLeader(ShardContext context, Leader leader, Orchestrator orchestrator) {
         super(context, leader, orchestrator);
         this.orchestrator = orchestrator;
-        inspector = new Inspector(orchestrator, dispatcher, recovery, context.archive());
+        inspector = new Inspector(orchestrator, dispatcher, recovery, context.history());
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, dispatcher);
         completions = new EarlyCompletions(context.reactor(), orchestrator, this::completedEarly);

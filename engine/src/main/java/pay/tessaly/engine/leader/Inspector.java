@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
@@ -35,14 +35,14 @@ public final class Inspector {
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final @Nullable Recovery recovery;
-    private final Archive archive;
+    private final ShardHistory history;
 
     /** Only their ids, since refunds and chargebacks go on changing them. */
     private final ArrayDeque<String> finished = new ArrayDeque<>();
 
-    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, @Nullable Recovery recovery, Archive archive) {
+    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, @Nullable Recovery recovery, ShardHistory history) {
         this.recovery = recovery;
-        this.archive = archive;
+        this.history = history;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
     }
@@ -73,7 +73,7 @@ public final class Inspector {
             case InspectionQuery.FailedLate(String checkout, List<String> operations) ->
                 Reply.of(out -> out.list(
                         operations.stream()
-                                .filter(each -> LateFact.find(archive, each, checkout, orchestrator.level()) != null)
+                                .filter(each -> LateFact.find(history, each, checkout, orchestrator.level()) != null)
                                 .toList(),
                         (each, to) -> to.text(each)));
         };

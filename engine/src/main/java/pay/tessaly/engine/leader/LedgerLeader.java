@@ -128,10 +128,10 @@ public final class LedgerLeader extends SagaLeader {
             case Query.Verify asked -> duties.verify(asked);
             case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
-            case Query.JournalFrom(long position, int limit) -> JournalPage.scan(context.archive(), position, limit);
+            case Query.JournalFrom(long position, int limit) -> JournalPage.scan(context.history(), position, limit);
             case Query.JournalBetween(Span timesMs, long position, int limit) ->
                 JournalPage.scan(
-                        context.archive(),
+                        context.history(),
                         position == 0 ? journal.positionBefore(timesMs.from()) : position,
                         timesMs,
                         limit);

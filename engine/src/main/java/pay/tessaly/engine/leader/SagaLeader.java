@@ -52,7 +52,7 @@ public abstract class SagaLeader implements LeaderRole, BackupHold {
         barrier = new BackupBarrier(
                 reactor.loop(),
                 leader,
-                context.archive(),
+                context.history(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
         admission = new ShardAdmission(
                 reactor.loop(), leader, context.scheduler().capacity(), context.scheduler()::placeOf, this::capReached);
@@ -169,7 +169,7 @@ public abstract class SagaLeader implements LeaderRole, BackupHold {
             reply.accept(barrier.answer(cut.query()));
             afterCut();
         } else if (query instanceof Query.OfRecovery asked) {
-            reply.accept(asked.query().answer(recovery, sagas, context.archive(), context.feed()));
+            reply.accept(asked.query().answer(recovery, sagas, context.history(), context.feed()));
         } else if (query instanceof Query.Settle(ManualSettlement asked)) {
             asked.carryOut(sagas, dispatcher, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
         } else if (query instanceof Query.Brief(Briefing briefing)) {

@@ -1,7 +1,7 @@
 package pay.tessaly.engine.leader;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayScheduler;
@@ -15,7 +15,7 @@ import pay.tessaly.engine.gateway.ShardFeed;
 public record ShardContext(
         Reactor reactor,
         Shard shard,
-        Archive archive,
+        ShardHistory history,
         GatewayScheduler scheduler,
         ShardFeed feed,
         AtomicInteger lastAnswers) {}

@@ -2,8 +2,8 @@ package pay.tessaly.engine.query;
 
 import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -28,17 +28,17 @@ public record JournalPage(List<Row> rows, long next, boolean more) {
         }
     }
 
-    public static Reply scan(Archive archive, long from, int limit) {
-        return scan(archive, from, ALL_TIMES, limit);
+    public static Reply scan(ShardHistory history, long from, int limit) {
+        return scan(history, from, ALL_TIMES, limit);
     }
 
     /** Times never go back, so the period ends at the first later entry. */
-    public static Reply scan(Archive archive, long from, Span timesMs, int limit) {
+    public static Reply scan(ShardHistory history, long from, Span timesMs, int limit) {
         List<Row> rows = new ArrayList<>();
         long[] next = {from};
         int[] passed = {0};
         boolean[] more = {false};
-        boolean valid = archive.scan(from, item -> {
+        boolean valid = history.scan(from, item -> {
             if (item.kind() == Stored.JOURNAL_ENTRY) {
                 byte[] entry = item.value().rest();
                 long postedAtMs = PostedEntry.timeIn(entry);

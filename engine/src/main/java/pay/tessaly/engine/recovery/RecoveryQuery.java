@@ -3,11 +3,11 @@ package pay.tessaly.engine.recovery;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -45,14 +45,14 @@ public sealed interface RecoveryQuery extends Encodable {
     /** What a node of release 0.3 asks in place of the first two. It is refused, since that release can't finish a recovery. */
     record Outdated() implements RecoveryQuery {}
 
-    default Answer answer(@Nullable Recovery recovery, SagaStateMachine book, Archive archive, ShardFeed feed) {
+    default Answer answer(@Nullable Recovery recovery, SagaStateMachine book, ShardHistory history, ShardFeed feed) {
         return switch (this) {
             case Status(String afterKey) -> ok(recovery == null ? RecoveryStatus.OVER : recovery.status(afterKey));
             case FindUnsent asked -> ok(findUnsent(asked, recovery, book));
             case FindLateFact(String operation, String owner) -> {
                 boolean posting = book instanceof Orchestrator shard
                         && shard.outbox().holds(entry -> entry.operation().equals(operation));
-                yield ok(out -> out.flag(LateFact.find(archive, operation, owner, book.level()) != null)
+                yield ok(out -> out.flag(LateFact.find(history, operation, owner, book.level()) != null)
                         .flag(!posting));
             }
             case ListLosses(int afterNumber, int limit) -> {

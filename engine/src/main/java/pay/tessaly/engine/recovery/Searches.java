@@ -59,7 +59,7 @@ final class Searches {
         references = new References(reactor.view().placement().clusterName());
     }
 
-    /** @param then runs as a task of the leader, so it may read the archive */
+    /** @param then runs as a task of the leader, so it may read the history */
     void find(OperationRef ref, BooleanSupplier isWanted, Consumer<Result> then) {
         find(ref, List::of, isWanted, then);
     }

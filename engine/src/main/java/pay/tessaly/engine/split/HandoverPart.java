@@ -1,9 +1,9 @@
 package pay.tessaly.engine.split;
 
 import java.util.Arrays;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 
 /**
@@ -13,21 +13,21 @@ import pay.tessaly.money.saga.Stored;
 public record HandoverPart(int child, boolean isLast, Decoder bytes) {
     private static final int MAX_BYTES = 16 << 10;
 
-    public static void appendAll(Archive archive, int child, byte[] handover) {
+    public static void appendAll(ShardHistory history, int child, byte[] handover) {
         for (int from = 0; from < handover.length; from += MAX_BYTES) {
             byte[] part = Arrays.copyOfRange(handover, from, Math.min(handover.length, from + MAX_BYTES));
             boolean isLast = from + part.length == handover.length;
-            archive.append(
+            history.append(
                     Stored.HANDOVER,
-                    Archive.NO_KEY,
+                    ShardHistory.NO_KEY,
                     out -> out.number(child).flag(isLast).bytes(part));
         }
     }
 
     /** Joins the parts that the child has copied. */
-    static Decoder readAll(Archive archive, long firstPosition) {
+    static Decoder readAll(ShardHistory history, long firstPosition) {
         Encoder whole = new Encoder();
-        archive.scan(firstPosition, item -> {
+        history.scan(firstPosition, item -> {
             if (item.kind() == Stored.HANDOVER) {
                 read(item).bytes.copyRest(whole);
             }
@@ -36,7 +36,7 @@ public record HandoverPart(int child, boolean isLast, Decoder bytes) {
         return new Decoder(whole.toBytes());
     }
 
-    public static HandoverPart read(Archive.Item item) {
+    public static HandoverPart read(ShardHistory.Item item) {
         Decoder in = item.value().fork();
         return new HandoverPart(in.count(), in.flag(), in.nested());
     }

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.Stored;
 
@@ -46,17 +46,17 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
     }
 
     /** Null if no record starts where the child says. */
-    static @Nullable HistoryPiece of(Archive archive, Query query) {
+    static @Nullable HistoryPiece of(ShardHistory history, Query query) {
         Scan scan = new Scan(query);
-        if (!archive.scan(query.from, scan)) {
+        if (!history.scan(query.from, scan)) {
             return null;
         }
-        boolean atEnd = scan.scanned == 0 || scan.next == archive.end();
+        boolean atEnd = scan.scanned == 0 || scan.next == history.end();
         Reach reach = scan.hasHandover ? Reach.END_OF_HANDOVER : atEnd ? Reach.END_OF_HISTORY : Reach.PART_WAY;
         return new HistoryPiece(query.from, scan.next, reach, scan.records);
     }
 
-    private static final class Scan implements Predicate<Archive.Item> {
+    private static final class Scan implements Predicate<ShardHistory.Item> {
         final Query query;
         final List<Copied> records = new ArrayList<>();
         long next;
@@ -70,7 +70,7 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
         }
 
         @Override
-        public boolean test(Archive.Item item) {
+        public boolean test(ShardHistory.Item item) {
             if (isWanted(item)) {
                 hasHandover = item.kind() == Stored.HANDOVER
                         && HandoverPart.read(item).isLast();
@@ -86,7 +86,7 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
         }
 
         /** Whom a break concerns can change with its version, so the child gets them all, and goes by the last. */
-        private boolean isWanted(Archive.Item item) {
+        private boolean isWanted(ShardHistory.Item item) {
             return switch (item.kind()) {
                 case Stored.HANDOVER -> HandoverPart.read(item).child() == query.child;
                 case Stored.BREAK, Stored.BREAK_INDEX -> true;

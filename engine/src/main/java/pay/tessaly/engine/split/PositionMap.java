@@ -1,8 +1,8 @@
 package pay.tessaly.engine.split;
 
 import java.util.List;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.extension.CopiedPositions;
 import pay.tessaly.money.saga.Stored;
 
@@ -13,27 +13,27 @@ final class PositionMap implements CopiedPositions {
 
     record Pair(long original, long copy) {}
 
-    private final Archive archive;
+    private final ShardHistory history;
     private long previousPage;
     private List<Pair> page = List.of();
     private int left;
     private Pair reached;
 
-    PositionMap(Archive archive, long lastPage) {
-        this.archive = archive;
+    PositionMap(ShardHistory history, long lastPage) {
+        this.history = history;
         previousPage = lastPage;
-        reached = new Pair(Long.MAX_VALUE, archive.end());
+        reached = new Pair(Long.MAX_VALUE, history.end());
     }
 
     /** Returns the new last page. */
-    static long append(Archive archive, long lastPage, List<Pair> pairs) {
+    static long append(ShardHistory history, long lastPage, List<Pair> pairs) {
         if (pairs.isEmpty()) {
             return lastPage;
         }
         Pair first = pairs.getFirst();
-        return archive.append(
+        return history.append(
                 Stored.COPIED_POSITIONS,
-                Archive.NO_KEY,
+                ShardHistory.NO_KEY,
                 out -> out.number(lastPage)
                         .number(first.original)
                         .number(first.copy)
@@ -59,7 +59,7 @@ final class PositionMap implements CopiedPositions {
 
     private boolean hasEarlier() {
         if (left == 0 && previousPage != NO_PAGE) {
-            Decoder in = archive.read(previousPage).value();
+            Decoder in = history.read(previousPage).value();
             previousPage = in.number();
             Pair first = new Pair(in.number(), in.number());
             page = in.list(each -> new Pair(first.original + each.number(), first.copy + each.number()));

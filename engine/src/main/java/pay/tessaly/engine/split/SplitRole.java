@@ -108,7 +108,7 @@ final class SplitRole implements LeaderRole {
         } else if (Query.Brief.starts(query)) {
             brief((Query.Brief) Query.read(query), reply);
         } else if (SplitCommand.starts(query)) {
-            HistoryPiece piece = HistoryPiece.of(machine.archive, HistoryPiece.Query.read(query));
+            HistoryPiece piece = HistoryPiece.of(machine.history, HistoryPiece.Query.read(query));
             reply.accept(
                     piece == null || !machine.isUpgraded()
                             ? Answer.unavailable("the shard has no such history to give")

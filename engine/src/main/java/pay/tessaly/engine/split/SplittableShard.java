@@ -3,11 +3,11 @@ package pay.tessaly.engine.split;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
@@ -36,7 +36,7 @@ public final class SplittableShard implements StateMachine {
 
     final Reactor reactor;
     final Shard shard;
-    final Archive archive;
+    final ShardHistory history;
     final Orchestrator orchestrator;
     final ExtendedStateMachine inner;
     private final Ownership ownership;
@@ -52,10 +52,10 @@ public final class SplittableShard implements StateMachine {
     private int lastChildHeardFrom;
 
     public SplittableShard(
-            Reactor reactor, Shard shard, Archive archive, Orchestrator orchestrator, ExtendedStateMachine inner) {
+            Reactor reactor, Shard shard, ShardHistory history, Orchestrator orchestrator, ExtendedStateMachine inner) {
         this.reactor = reactor;
         this.shard = shard;
-        this.archive = archive;
+        this.history = history;
         this.orchestrator = orchestrator;
         this.inner = inner;
         ownership = orchestrator.ownership();
@@ -88,7 +88,7 @@ public final class SplittableShard implements StateMachine {
         if (orchestrator.level().atLeast(FeatureLevel.V0_4)) {
             orchestrator.spoiledKeys().write(given::contains, out);
         }
-        HandoverPart.appendAll(archive, child, out.toBytes());
+        HandoverPart.appendAll(history, child, out.toBytes());
         restartRole(false);
     }
 
@@ -98,16 +98,16 @@ public final class SplittableShard implements StateMachine {
         }
         List<PositionMap.Pair> positions = new ArrayList<>();
         for (HistoryPiece.Copied record : piece.records()) {
-            positions.add(new PositionMap.Pair(record.position(), archive.end()));
+            positions.add(new PositionMap.Pair(record.position(), history.end()));
             if (record.kind() == Stored.HANDOVER && firstHandoverPart == NO_POSITION) {
-                firstHandoverPart = archive.end();
+                firstHandoverPart = history.end();
             }
             Decoder value = new Decoder(record.value());
             if (!handover.inherit(record.kind(), record.key(), value)) {
-                archive.append(record.kind(), record.key(), value::copyRest);
+                history.append(record.kind(), record.key(), value::copyRest);
             }
         }
-        lastPositionPage = PositionMap.append(archive, lastPositionPage, positions);
+        lastPositionPage = PositionMap.append(history, lastPositionPage, positions);
         copiedUpTo = piece.next();
         switch (piece.reach()) {
             case PART_WAY -> {}
@@ -117,10 +117,10 @@ public final class SplittableShard implements StateMachine {
     }
 
     private void takeOver() {
-        Decoder in = HandoverPart.readAll(archive, firstHandoverPart);
-        ownership.takeOver(archive.end(), copiedUpTo);
-        parkedHoldsTaken = handover.take(in, new PositionMap(archive, lastPositionPage)::firstFrom);
-        inner.extensions().forEach(extension -> extension.takeOver(in, new PositionMap(archive, lastPositionPage)));
+        Decoder in = HandoverPart.readAll(history, firstHandoverPart);
+        ownership.takeOver(history.end(), copiedUpTo);
+        parkedHoldsTaken = handover.take(in, new PositionMap(history, lastPositionPage)::firstFrom);
+        inner.extensions().forEach(extension -> extension.takeOver(in, new PositionMap(history, lastPositionPage)));
         if (in.remaining() > 0) {
             orchestrator.spoiledKeys().load(in);
         }

@@ -1,6 +1,6 @@
 package pay.tessaly.money.checkout;
 
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
@@ -25,11 +25,11 @@ public final class Challenges {
     private static final String STEP_MARK = "#!";
 
     private final Orchestrator shard;
-    private final Archive archive;
+    private final ShardHistory history;
 
-    Challenges(Orchestrator shard, Archive archive) {
+    Challenges(Orchestrator shard, ShardHistory history) {
         this.shard = shard;
-        this.archive = archive;
+        this.history = history;
     }
 
     /** One that is being undone already goes straight on to its void. */
@@ -85,7 +85,7 @@ public final class Challenges {
 
     private void save(Checkout checkout, boolean isEvent, String step, Context context) {
         if (isEvent) {
-            archive.append(Stored.CHALLENGE_STEP, checkout.key() + STEP_MARK + step, checkout);
+            history.append(Stored.CHALLENGE_STEP, checkout.key() + STEP_MARK + step, checkout);
         }
         shard.changed(checkout, context);
     }

@@ -10,10 +10,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.saga.Declines;
@@ -49,18 +49,18 @@ public final class Orchestrator implements SagaStateMachine {
     /** Where the records of release 0.2 end. Its checkouts don't hold their {@link Returns}. */
     private long firstLevelEnd;
 
-    public Orchestrator(Archive archive, int ledgerShards) {
-        this(archive, ledgerShards, new Ownership());
+    public Orchestrator(ShardHistory history, int ledgerShards) {
+        this(history, ledgerShards, new Ownership());
     }
 
-    public Orchestrator(Archive archive, int ledgerShards, Ownership ownership) {
+    public Orchestrator(ShardHistory history, int ledgerShards, Ownership ownership) {
         this.ownership = ownership;
-        checkouts = new Sagas<>(archive, Stored.CHECKOUT, Checkout::read);
-        refunds = new Sagas<>(archive, Stored.REFUND, Refund::read);
-        refundable = new Refundable(archive);
-        declines = new Declines(archive);
-        refunding = new Refunds(archive, checkouts, refunds, refundable, declines);
-        challenges = new Challenges(this, archive);
+        checkouts = new Sagas<>(history, Stored.CHECKOUT, Checkout::read);
+        refunds = new Sagas<>(history, Stored.REFUND, Refund::read);
+        refundable = new Refundable(history);
+        declines = new Declines(history);
+        refunding = new Refunds(history, checkouts, refunds, refundable, declines);
+        challenges = new Challenges(this, history);
         outbox = new Outbox(ledgerShards);
         clawbacks = new Clawbacks(this, refundable);
     }
@@ -200,7 +200,7 @@ public final class Orchestrator implements SagaStateMachine {
     void changed(Checkout checkout, Context context) {
         PerLeg legs = checkout.perLeg();
         if (legs != null) {
-            legs.recordEnded(checkout, refundable.archive());
+            legs.recordEnded(checkout, refundable.history());
         }
         checkout.shrinkIfPosting();
         checkouts.changed(checkout, context.effects());
@@ -417,7 +417,7 @@ public final class Orchestrator implements SagaStateMachine {
     public void upgrade(FeatureLevel next) {
         if (next.atLeast(FeatureLevel.V0_3) && !level.atLeast(FeatureLevel.V0_3)) {
             checkouts.startParking();
-            endFirstLevelAt(refunding.archive().end());
+            endFirstLevelAt(refunding.history().end());
         }
         if (next.atLeast(FeatureLevel.V0_4)) {
             checkouts.parked().keepUrgentApart();

@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
 import pay.tessaly.money.journal.Split;
@@ -222,10 +222,10 @@ public final class PerLeg implements Encodable {
     }
 
     /** Must follow every change to the checkout, and come before the checkout's own record. */
-    void recordEnded(Checkout checkout, Archive archive) {
+    void recordEnded(Checkout checkout, ShardHistory history) {
         for (int leg : unrecorded) {
             EndedLeg ended = new EndedLeg(checkout, leg);
-            archive.append(Stored.ENDED_LEG, EndedLeg.key(checkout.key(), ended.seller()), ended);
+            history.append(Stored.ENDED_LEG, EndedLeg.key(checkout.key(), ended.seller()), ended);
         }
         unrecorded.clear();
     }

@@ -1,14 +1,14 @@
 package pay.tessaly.money.checkout;
 
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Stored;
 
 /** How much of each leg can still be refunded. A refund counts from its reservation, so racing ones can't overshoot. */
-public record Refundable(Archive archive) {
+public record Refundable(ShardHistory history) {
     public long left(String checkout, Order.Leg leg) {
         return find(checkout, leg.seller()).refundable(leg.split());
     }
@@ -34,12 +34,12 @@ public record Refundable(Archive archive) {
     }
 
     LegBalance find(String checkout, String seller) {
-        Archive.Item item = archive.find(key(checkout, seller));
+        ShardHistory.Item item = history.find(key(checkout, seller));
         return item == null ? new LegBalance() : LegBalance.read(item.value());
     }
 
     void save(String checkout, String seller, LegBalance balance) {
-        archive.append(Stored.REFUNDABLE, key(checkout, seller), balance);
+        history.append(Stored.REFUNDABLE, key(checkout, seller), balance);
     }
 
     static String key(String checkout, String seller) {

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
@@ -17,7 +17,11 @@ import pay.tessaly.money.saga.Verdict;
 
 /** Starts and settles one shard's refunds, and keeps each checkout's {@link Returns} in step. */
 record Refunds(
-        Archive archive, Sagas<Checkout> checkouts, Sagas<Refund> sagas, Refundable refundable, Declines declines) {
+        ShardHistory history,
+        Sagas<Checkout> checkouts,
+        Sagas<Refund> sagas,
+        Refundable refundable,
+        Declines declines) {
     Reply ask(CheckoutCommand.AskRefund asked, boolean mayFail, Context context) {
         String key = Saga.key(asked.checkout(), asked.id());
         Refund known = sagas.find(key);
@@ -79,7 +83,7 @@ record Refunds(
             }
         }
         FullRefund made = new FullRefund(asked.seller(), context.nowMs(), asked.note(), ids);
-        archive.append(Stored.FULL_REFUND, FullRefund.key(asked.checkout(), asked.id()), made);
+        history.append(Stored.FULL_REFUND, FullRefund.key(asked.checkout(), asked.id()), made);
         if (!ids.isEmpty()) {
             restate(checkout.key(), context);
         }
@@ -131,7 +135,7 @@ record Refunds(
     }
 
     private @Nullable FullRefund findFull(String key) {
-        Archive.Item item = archive.find(key);
+        ShardHistory.Item item = history.find(key);
         return item == null ? null : FullRefund.read(item.value());
     }
 
@@ -176,7 +180,7 @@ record Refunds(
             }
             if (checkout.isFinal()) {
                 // Its first final record stays the only one that tells of its end, or that reconciliation books.
-                archive.append(Stored.RESTATED, id, checkout);
+                history.append(Stored.RESTATED, id, checkout);
             } else {
                 checkouts.changed(checkout, context.effects());
             }

@@ -3,7 +3,7 @@ package pay.tessaly.money.finance;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Adjustment;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Journal;
@@ -17,8 +17,8 @@ final class Adjustments {
     private final Filed<PlacedEntry> filed;
     private final Journal journal;
 
-    Adjustments(Archive archive, Journal journal) {
-        filed = new Filed<>(archive, "adjustment", PlacedEntry::read);
+    Adjustments(ShardHistory history, Journal journal) {
+        filed = new Filed<>(history, "adjustment", PlacedEntry::read);
         this.journal = journal;
     }
 
@@ -32,7 +32,7 @@ final class Adjustments {
         if (known != null) {
             return meanSame(known.entry(), entry) ? Reply.of(known) : Verdict.ID_REUSED;
         }
-        PlacedEntry placed = PlacedEntry.at(filed.archive(), journal.post(entry, nowMs));
+        PlacedEntry placed = PlacedEntry.at(filed.history(), journal.post(entry, nowMs));
         filed.add(Saga.key(entry.seller(), entry.transfer()), placed);
         return Reply.of(placed);
     }

@@ -2,21 +2,21 @@ package pay.tessaly.money.finance;
 
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 
-/** Finished things of one kind, kept in the archive by id so that a repeated command finds them for ever. */
-record Filed<T extends Encodable>(Archive archive, String kind, Function<Decoder, T> reader) {
+/** Finished things of one kind, kept in the history by id so that a repeated command finds them for ever. */
+record Filed<T extends Encodable>(ShardHistory history, String kind, Function<Decoder, T> reader) {
     @Nullable
     T find(String id) {
-        Archive.Item item = archive.find(key(id));
+        ShardHistory.Item item = history.find(key(id));
         return item == null ? null : reader.apply(item.value());
     }
 
     void add(String id, T value) {
-        archive.append(Stored.FILED, key(id), value);
+        history.append(Stored.FILED, key(id), value);
     }
 
     /** No id starts with this sign. */

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
@@ -34,13 +34,17 @@ public final class Finance implements Encodable {
 
     /** @param isUsed whether a payout has this key */
     public Finance(
-            Archive archive, Supplier<FeatureLevel> level, Journal journal, Predicate<String> isUsed, Payer payer) {
-        holds = new Holds(archive, notices);
-        sweeps = new Sweeps(archive, level, journal, isUsed, payer, holds);
-        runs = new Runs(archive, notices);
-        schedules = new Schedules(archive, runs);
-        remittances = new Remittances(archive, journal);
-        adjustments = new Adjustments(archive, journal);
+            ShardHistory history,
+            Supplier<FeatureLevel> level,
+            Journal journal,
+            Predicate<String> isUsed,
+            Payer payer) {
+        holds = new Holds(history, notices);
+        sweeps = new Sweeps(history, level, journal, isUsed, payer, holds);
+        runs = new Runs(history, notices);
+        schedules = new Schedules(history, runs);
+        remittances = new Remittances(history, journal);
+        adjustments = new Adjustments(history, journal);
     }
 
     public Reply apply(FinanceCommand command, long nowMs, Effects effects) {

@@ -4,10 +4,10 @@ import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -20,8 +20,8 @@ public final class Holds implements Encodable {
     private final Filed<Hold> released;
     private final Notices notices;
 
-    Holds(Archive archive, Notices notices) {
-        released = new Filed<>(archive, "hold", Hold::read);
+    Holds(ShardHistory history, Notices notices) {
+        released = new Filed<>(history, "hold", Hold::read);
         this.notices = notices;
     }
 

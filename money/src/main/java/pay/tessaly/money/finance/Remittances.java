@@ -2,7 +2,7 @@ package pay.tessaly.money.finance;
 
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -22,9 +22,9 @@ public final class Remittances {
     private final Journal journal;
     final Trail ids;
 
-    Remittances(Archive archive, Journal journal) {
-        filed = new Filed<>(archive, "tax", Remittance::read);
-        ids = Trail.named(archive, "tax");
+    Remittances(ShardHistory history, Journal journal) {
+        filed = new Filed<>(history, "tax", Remittance::read);
+        ids = Trail.named(history, "tax");
         this.journal = journal;
     }
 

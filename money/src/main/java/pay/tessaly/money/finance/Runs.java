@@ -5,10 +5,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
@@ -22,9 +22,9 @@ public final class Runs implements Encodable {
     private final Notices notices;
     final Trail ids;
 
-    Runs(Archive archive, Notices notices) {
-        finished = new Filed<>(archive, "run", Run::read);
-        ids = Trail.named(archive, "runs");
+    Runs(ShardHistory history, Notices notices) {
+        finished = new Filed<>(history, "run", Run::read);
+        ids = Trail.named(history, "runs");
         this.notices = notices;
     }
 

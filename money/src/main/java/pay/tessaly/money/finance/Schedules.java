@@ -4,10 +4,10 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -19,8 +19,8 @@ public final class Schedules implements Encodable {
     private final Filed<Schedule> stopped;
     private final Runs runs;
 
-    Schedules(Archive archive, Runs runs) {
-        stopped = new Filed<>(archive, "schedule", Schedule::read);
+    Schedules(ShardHistory history, Runs runs) {
+        stopped = new Filed<>(history, "schedule", Schedule::read);
         this.runs = runs;
     }
 

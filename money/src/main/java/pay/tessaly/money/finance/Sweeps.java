@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Progress.Fate;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Journal;
@@ -35,7 +35,7 @@ public final class Sweeps implements Encodable {
 
     private final Map<String, Sweep> open = new LinkedHashMap<>();
     private final Filed<Progress> finished;
-    private final Archive archive;
+    private final ShardHistory history;
     private final Supplier<FeatureLevel> level;
     private final Journal journal;
     private final Predicate<String> isUsed;
@@ -43,15 +43,15 @@ public final class Sweeps implements Encodable {
     private final Holds holds;
 
     Sweeps(
-            Archive archive,
+            ShardHistory history,
             Supplier<FeatureLevel> level,
             Journal journal,
             Predicate<String> isUsed,
             Payer payer,
             Holds holds) {
-        this.archive = archive;
+        this.history = history;
         this.level = level;
-        finished = new Filed<>(archive, "sweep", Progress::read);
+        finished = new Filed<>(history, "sweep", Progress::read);
         this.journal = journal;
         this.isUsed = isUsed;
         this.payer = payer;
@@ -184,7 +184,7 @@ public final class Sweeps implements Encodable {
 
     /** A trail of {@link Unpaid}. */
     Trail unpaidBy(String run) {
-        return Trail.named(archive, "unpaid:" + run);
+        return Trail.named(history, "unpaid:" + run);
     }
 
     private void fileIfOver(Sweep sweep) {

@@ -4,14 +4,14 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.HashRange;
-import pay.tessaly.money.journal.ArchivedAccounts.Name;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.AccountsOnDisk.Name;
 
 /**
  * One pass of a {@link JournalCheck} over one part of the sellers. It recomputes their accounts, and compares them with
- * their markers, their records in the archive and their rows in the image.
+ * their markers, their records in the history and their rows in the image.
  */
 final class AccountCheck {
     private final int part;
@@ -40,7 +40,7 @@ final class AccountCheck {
         return parts == 1 || HashRange.of("check:" + seller, parts) == part;
     }
 
-    void addEntry(Archive.Item item, PostedEntry posted) {
+    void addEntry(ShardHistory.Item item, PostedEntry posted) {
         if (markerDue != null) {
             fault(item, "stands where a marker should be");
         }
@@ -65,7 +65,7 @@ final class AccountCheck {
         markerDue = own.isAtMarker() ? own : null;
     }
 
-    void checkMarker(Archive.Item item) {
+    void checkMarker(ShardHistory.Item item) {
         SellerAccounts own = markerDue;
         markerDue = null;
         if (lastEntryWasOwn
@@ -118,7 +118,7 @@ final class AccountCheck {
         return "the " + name.currency() + " balances of seller " + name.seller();
     }
 
-    private void fault(Archive.Item item, String what) {
+    private void fault(ShardHistory.Item item, String what) {
         fault.accept("the record at byte " + item.position() + ' ' + what);
     }
 }

@@ -7,15 +7,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 
 /**
  * What one shard's entries add up to: for each seller, and for the shard. Sellers' accounts are numbered in the order
- * that they were opened. The first are in memory, and any beyond a limit are in the archive.
+ * that they were opened. The first are in memory, and any beyond a limit are in the history.
  */
 public final class Balances implements Encodable {
     /** How many accounts a cluster keeps in memory, shared among its ledger shards. Replicas must agree on it. */
@@ -24,23 +24,23 @@ public final class Balances implements Encodable {
     public static final int ROWS_PER_PAGE = 256;
 
     private final AccountTable inMemory = new AccountTable();
-    private final ArchivedAccounts archived;
+    private final AccountsOnDisk onDisk;
     private final Map<String, Totals> byCurrency = new TreeMap<>();
     private final int maxInMemory;
-    private boolean mayArchive;
+    private boolean maySpill;
 
-    Balances(Archive archive, int maxInMemory) {
-        archived = new ArchivedAccounts(archive);
+    Balances(ShardHistory history, int maxInMemory) {
+        onDisk = new AccountsOnDisk(history);
         this.maxInMemory = maxInMemory / ROWS_PER_PAGE * ROWS_PER_PAGE;
     }
 
     public void upgrade(FeatureLevel level) {
-        mayArchive = level.atLeast(FeatureLevel.V0_3);
+        maySpill = level.atLeast(FeatureLevel.V0_3);
     }
 
     public @Nullable SellerAccounts find(String seller, String currency) {
         SellerAccounts accounts = inMemory.find(seller, currency);
-        return accounts != null ? accounts : archived.find(seller, currency);
+        return accounts != null ? accounts : onDisk.find(seller, currency);
     }
 
     /** Makes posting these entries faster. */
@@ -58,9 +58,9 @@ public final class Balances implements Encodable {
         if (accounts != null) {
             return accounts;
         }
-        // The archive's rows start on a page of their own.
+        // The history's rows start on a page of their own.
         boolean hasRoom = inMemory.size() < maxInMemory || inMemory.size() % ROWS_PER_PAGE != 0;
-        return !mayArchive || (hasRoom && archived.size() == 0)
+        return !maySpill || (hasRoom && onDisk.size() == 0)
                 ? inMemory.open(seller, currency)
                 : SellerAccounts.empty(seller, currency);
     }
@@ -81,12 +81,12 @@ public final class Balances implements Encodable {
     void save(SellerAccounts posted) {
         if (!posted.isInMemory()) {
             if (posted.entries() == 1) {
-                archived.open(size(), posted);
+                onDisk.open(size(), posted);
             }
-            archived.save(posted);
+            onDisk.save(posted);
         }
-        if (mayArchive && inMemory.size() > maxInMemory) {
-            archived.adopt((inMemory.size() - 1) / ROWS_PER_PAGE, inMemory.removeLastPage());
+        if (maySpill && inMemory.size() > maxInMemory) {
+            onDisk.adopt((inMemory.size() - 1) / ROWS_PER_PAGE, inMemory.removeLastPage());
             if (inMemory.size() == maxInMemory) {
                 inMemory.trim();
             }
@@ -94,7 +94,7 @@ public final class Balances implements Encodable {
     }
 
     public int size() {
-        return inMemory.size() + archived.size();
+        return inMemory.size() + onDisk.size();
     }
 
     /** One for each currency that the seller has used, in alphabetical order. */
@@ -109,7 +109,7 @@ public final class Balances implements Encodable {
         return new AbstractList<>() {
             @Override
             public SellerAccounts get(int row) {
-                return row < inMemory.size() ? inMemory.get(row) : archived.get(row, size());
+                return row < inMemory.size() ? inMemory.get(row) : onDisk.get(row, size());
             }
 
             @Override
@@ -126,16 +126,16 @@ public final class Balances implements Encodable {
     @Override
     public void write(Encoder out) {
         Journal.writeTotals(byCurrency, out);
-        if (mayArchive) {
-            archived.write(out);
+        if (maySpill) {
+            onDisk.write(out);
         }
         inMemory.write(out);
     }
 
     void load(Decoder in) {
         Journal.addTotals(in, byCurrency);
-        if (mayArchive) {
-            archived.load(in);
+        if (maySpill) {
+            onDisk.load(in);
         }
         inMemory.load(in);
     }

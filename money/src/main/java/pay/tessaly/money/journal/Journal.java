@@ -1,16 +1,16 @@
 package pay.tessaly.money.journal;
 
 import java.util.Map;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 
 /** One shard's entries, and the balances that they add up to. Posting is the only way to change either. */
 public final class Journal implements Encodable {
-    private final Archive archive;
+    private final ShardHistory history;
     private final Chain chain = new Chain();
     private final Balances balances;
     private final Days days;
@@ -19,11 +19,11 @@ public final class Journal implements Encodable {
     private long lastPostedAtMs;
     private long floorMs;
 
-    public Journal(Archive archive, int accountsInMemory) {
-        balances = new Balances(archive, accountsInMemory);
-        this.archive = archive;
-        days = new Days(archive);
-        marks = new TimeMarks(archive);
+    public Journal(ShardHistory history, int accountsInMemory) {
+        balances = new Balances(history, accountsInMemory);
+        this.history = history;
+        days = new Days(history);
+        marks = new TimeMarks(history);
     }
 
     public void upgrade(FeatureLevel level) {
@@ -39,15 +39,15 @@ public final class Journal implements Encodable {
         }
         lastPostedAtMs = Math.max(lastPostedAtMs, nowMs);
         SellerAccounts accounts = balances.accountsFor(entry);
-        long position = archive.end();
+        long position = history.end();
         PostedEntry posted = new PostedEntry(lastPostedAtMs, accounts.backBytesFrom(position), entry);
-        archive.append(Stored.JOURNAL_ENTRY, Archive.NO_KEY, chain.add(posted));
+        history.append(Stored.JOURNAL_ENTRY, ShardHistory.NO_KEY, chain.add(posted));
         balances.post(accounts, entry, position);
         if (accounts.isAtMarker()) {
-            archive.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));
+            history.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));
         }
         if (chain.isFull()) {
-            archive.append(Stored.SEAL, Archive.NO_KEY, out -> out.bytes(chain.seal()));
+            history.append(Stored.SEAL, ShardHistory.NO_KEY, out -> out.bytes(chain.seal()));
         }
         if (marksTimes) {
             marks.addIfDue(chain.entries(), lastPostedAtMs);
@@ -59,7 +59,7 @@ public final class Journal implements Encodable {
         return position;
     }
 
-    /** A position in the archive that no entry of this time or later comes before, and that is close to the first. */
+    /** A position in the history that no entry of this time or later comes before, and that is close to the first. */
     public long positionBefore(long timeMs) {
         return Math.max(days.startOf(Days.of(timeMs)), marks.lastBefore(timeMs, chain.entries()));
     }
@@ -75,12 +75,12 @@ public final class Journal implements Encodable {
 
     /** The positions of a checkout's entries other than sales. Sales are too many to index, and are found by time. */
     public Trail besideSales(String checkout) {
-        return Trail.named(archive, "c:" + checkout);
+        return Trail.named(history, "c:" + checkout);
     }
 
     public SellerHistory history(String seller, String currency) {
         SellerAccounts accounts = balances.find(seller, currency);
-        return new SellerHistory(archive, accounts == null ? SellerAccounts.empty(seller, currency) : accounts);
+        return new SellerHistory(history, accounts == null ? SellerAccounts.empty(seller, currency) : accounts);
     }
 
     public Balances balances() {

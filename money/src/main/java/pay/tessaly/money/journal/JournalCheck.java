@@ -8,18 +8,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.money.journal.ArchivedAccounts.Name;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.AccountsOnDisk.Name;
 import pay.tessaly.money.saga.Stored;
 
 /**
  * Recomputes the chain and every balance from one replica's entries alone, and compares them with all that the replica
  * derived from those: seals, markers, days' totals and its live state. The caller sets the pace. If the accounts don't fit
- * in the memory allowed, it takes several passes over the archive, each for a part of the sellers.
+ * in the memory allowed, it takes several passes over the history, each for a part of the sellers.
  */
 public final class JournalCheck {
     private static final int MAX_FAULTS = 10;
@@ -29,20 +29,20 @@ public final class JournalCheck {
             Chain chain,
             Map<Long, Long> dayStarts,
             Map<String, Totals> totals,
-            int archived,
+            int onDisk,
             List<Name> lastPage,
             int inMemory,
             Decoder rows) {
         static Image read(byte[] bytes) {
             Decoder in = new Decoder(bytes);
-            boolean hasArchived = FeatureLevel.readMark(in).atLeast(FeatureLevel.V0_3);
+            boolean hasOnDisk = FeatureLevel.readMark(in).atLeast(FeatureLevel.V0_3);
             Chain chain = Journal.readChain(in);
             Map<Long, Long> dayStarts = Days.readStarts(in);
             Map<String, Totals> totals = new TreeMap<>();
             Journal.addTotals(in, totals);
-            int archived = hasArchived ? in.count() : 0;
-            List<Name> lastPage = hasArchived ? in.list(Name::read) : List.of();
-            return new Image(chain, dayStarts, totals, archived, lastPage, in.count(), in);
+            int onDisk = hasOnDisk ? in.count() : 0;
+            List<Name> lastPage = hasOnDisk ? in.list(Name::read) : List.of();
+            return new Image(chain, dayStarts, totals, onDisk, lastPage, in.count(), in);
         }
     }
 
@@ -71,7 +71,7 @@ public final class JournalCheck {
     public JournalCheck(byte[] image, Set<Long> headsWanted, long maxBytes) {
         this.image = Image.read(image);
         this.headsWanted = headsWanted;
-        passes = (int) (((long) this.image.archived + this.image.inMemory) * AccountTable.BYTES_PER_ROW / maxBytes) + 1;
+        passes = (int) (((long) this.image.onDisk + this.image.inMemory) * AccountTable.BYTES_PER_ROW / maxBytes) + 1;
         part = new AccountCheck(0, passes, this::fault);
         rows = this.image.rows.fork();
         noteHead();
@@ -81,8 +81,8 @@ public final class JournalCheck {
         return Image.read(image).chain.entries();
     }
 
-    /** Takes each record of the archive in order. */
-    public void add(Archive.Item item) {
+    /** Takes each record of the history in order. */
+    public void add(ShardHistory.Item item) {
         if (pass == passes) {
             return;
         }
@@ -102,7 +102,7 @@ public final class JournalCheck {
         }
     }
 
-    private void addEntry(Archive.Item item) {
+    private void addEntry(ShardHistory.Item item) {
         if (pass > 0) {
             part.addEntry(item, PostedEntry.read(item.value()));
             return;
@@ -126,7 +126,7 @@ public final class JournalCheck {
         part.addEntry(item, posted);
     }
 
-    private void startDay(long day, Archive.Item firstEntry) {
+    private void startDay(long day, ShardHistory.Item firstEntry) {
         if (!dayRecords.keySet().equals(totals.keySet())) {
             fault(firstEntry, "is a day's first entry, but doesn't follow the totals of each currency");
         }
@@ -140,7 +140,7 @@ public final class JournalCheck {
         }
     }
 
-    private void checkSeal(Archive.Item item) {
+    private void checkSeal(ShardHistory.Item item) {
         if (pass == 0 && !Arrays.equals(chain.seal(), item.value().bytes()) && !chainBroken) {
             // Every later seal differs too, and would say nothing new.
             chainBroken = true;
@@ -148,7 +148,7 @@ public final class JournalCheck {
         }
     }
 
-    private void checkTimeMark(Archive.Item item) {
+    private void checkTimeMark(ShardHistory.Item item) {
         if (pass == 0
                 && !(item.key().equals(TimeMarks.key(chain.entries()))
                         && item.value().number() == lastPostedAtMs)) {
@@ -156,7 +156,7 @@ public final class JournalCheck {
         }
     }
 
-    private void checkDay(Archive.Item item) {
+    private void checkDay(ShardHistory.Item item) {
         if (pass > 0) {
             return;
         }
@@ -178,7 +178,7 @@ public final class JournalCheck {
         return rowsCompared == image.inMemory;
     }
 
-    /** Follows the comparison. Returns whether the archive must be added once more. */
+    /** Follows the comparison. Returns whether the history must be added once more. */
     public boolean startNextPass() {
         if (pass == passes) {
             return false;
@@ -205,9 +205,8 @@ public final class JournalCheck {
         if (!isSame(out -> Journal.writeTotals(image.totals, out), out -> Journal.writeTotals(totals, out))) {
             fault("the shard's totals don't match the entries");
         }
-        if (image.archived + image.inMemory != accounts) {
-            fault("the replica has " + (image.archived + image.inMemory) + " accounts, but its entries open "
-                    + accounts);
+        if (image.onDisk + image.inMemory != accounts) {
+            fault("the replica has " + (image.onDisk + image.inMemory) + " accounts, but its entries open " + accounts);
         }
     }
 
@@ -215,7 +214,7 @@ public final class JournalCheck {
         return Arrays.equals(one.toBytes(), other.toBytes());
     }
 
-    private void fault(Archive.Item item, String what) {
+    private void fault(ShardHistory.Item item, String what) {
         fault("the record at byte " + item.position() + ' ' + what);
     }
 

@@ -1,14 +1,14 @@
 package pay.tessaly.money.journal;
 
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 
-/** An entry with its position in the shard's archive, which is part of its id. */
+/** An entry with its position in the shard's history, which is part of its id. */
 public record PlacedEntry(long position, PostedEntry posted) implements Encodable {
-    public static PlacedEntry at(Archive archive, long position) {
-        return new PlacedEntry(position, PostedEntry.read(archive.read(position).value()));
+    public static PlacedEntry at(ShardHistory history, long position) {
+        return new PlacedEntry(position, PostedEntry.read(history.read(position).value()));
     }
 
     public Entry entry() {

@@ -8,7 +8,7 @@ import pay.tessaly.base.Encoder;
 public final class SellerAccounts implements Encodable {
     private static final int ENTRIES = 0;
     private static final int LAST_POSITION = 1;
-    private static final int COST_OF_ARCHIVED = 10;
+    private static final int COST_ON_DISK = 10;
     private static final int TOTALS = 2;
     static final int WORDS = TOTALS + Totals.SELLER_WORDS;
 
@@ -32,14 +32,14 @@ public final class SellerAccounts implements Encodable {
         return new SellerAccounts(seller, currency, new long[WORDS], 0);
     }
 
-    /** Otherwise it is a copy of a record in the archive. */
+    /** Otherwise it is a copy of a record in the history. */
     public boolean isInMemory() {
         return words.length > WORDS;
     }
 
-    /** For pacing a walk over all accounts. One in the archive may cost a read of the disk. */
+    /** For pacing a walk over all accounts. One in the history may cost a read of the disk. */
     public int costOfReading() {
-        return isInMemory() ? 1 : COST_OF_ARCHIVED;
+        return isInMemory() ? 1 : COST_ON_DISK;
     }
 
     void post(Entry entry, long position) {

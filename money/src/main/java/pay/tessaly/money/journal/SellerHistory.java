@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.stream.Stream;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 
 /** One seller's entries in one currency, numbered from 0 in the order posted. */
 public final class SellerHistory {
-    private final Archive archive;
+    private final ShardHistory history;
     private final SellerAccounts accounts;
 
-    SellerHistory(Archive archive, SellerAccounts accounts) {
-        this.archive = archive;
+    SellerHistory(ShardHistory history, SellerAccounts accounts) {
+        this.history = history;
         this.accounts = accounts;
     }
 
@@ -78,15 +78,15 @@ public final class SellerHistory {
         long position =
                 count == size() ? accounts.lastPosition() : marker(above).position();
         return Stream.iterate(
-                        PlacedEntry.at(archive, position),
+                        PlacedEntry.at(history, position),
                         each -> PlacedEntry.at(
-                                archive, each.position() - each.posted().backBytes()))
+                                history, each.position() - each.posted().backBytes()))
                 .limit(count - from)
                 .skip(count - to);
     }
 
     private Marker marker(long number) {
-        return Marker.read(requireNonNull(archive.find(Marker.key(accounts.seller(), accounts.currency(), number)))
+        return Marker.read(requireNonNull(history.find(Marker.key(accounts.seller(), accounts.currency(), number)))
                 .value());
     }
 }

@@ -1,13 +1,13 @@
 package pay.tessaly.money.journal;
 
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 
 /**
  * Finds a time in the journal. Mark {@code n} follows entry number {@code n * EVERY} and holds its time, so a search
  * costs a binary search of the index. Entries from before a shard's upgrade have no marks.
  */
-record TimeMarks(Archive archive) {
+record TimeMarks(ShardHistory history) {
     static final int EVERY = 4096;
 
     /** No id starts with this sign. */
@@ -17,7 +17,7 @@ record TimeMarks(Archive archive) {
 
     void addIfDue(long entries, long postedAtMs) {
         if (entries % EVERY == 0) {
-            archive.append(Stored.TIME_MARK, key(entries), out -> out.number(postedAtMs));
+            history.append(Stored.TIME_MARK, key(entries), out -> out.number(postedAtMs));
         }
     }
 
@@ -28,7 +28,7 @@ record TimeMarks(Archive archive) {
         long high = entries / EVERY;
         while (low < high) {
             long middle = (low + high + 1) / 2;
-            Archive.Item mark = archive.find(key(middle * EVERY));
+            ShardHistory.Item mark = history.find(key(middle * EVERY));
             // The missing marks are the oldest ones.
             if (mark == null || mark.value().number() < timeMs) {
                 low = middle;

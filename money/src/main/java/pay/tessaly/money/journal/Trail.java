@@ -5,29 +5,29 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /**
- * A list in the archive that is read newest first, and takes no memory. Adding costs a look-up and an index key, so it
+ * A list in the history that is read newest first, and takes no memory. Adding costs a look-up and an index key, so it
  * is for what is rare beside sales.
  */
-public record Trail(Archive archive, String key) {
+public record Trail(ShardHistory history, String key) {
     /** As this page's start, the newest item. As the next page's, that there is none. */
     public static final long NONE = 0;
 
     /** No id starts with this sign. */
-    public static Trail named(Archive archive, String name) {
-        return new Trail(archive, '~' + name);
+    public static Trail named(ShardHistory history, String name) {
+        return new Trail(history, '~' + name);
     }
 
     public void add(Encodable value) {
         long before = newest();
-        archive.append(Stored.TRAIL_LINK, key, out -> value.write(out.number(before)));
+        history.append(Stored.TRAIL_LINK, key, out -> value.write(out.number(before)));
     }
 
     /** Gives a list of items, and then the start of the next page. {@code from} may come from a client. */
@@ -44,7 +44,7 @@ public record Trail(Archive archive, String key) {
         List<Encodable> items = new ArrayList<>();
         long position = from == NONE ? newest() : from;
         for (int left = maxRead; left > 0 && position != NONE && items.size() < limit; left--) {
-            Decoder link = archive.read(position).value();
+            Decoder link = history.read(position).value();
             position = link.number();
             T item = reader.apply(link);
             if (wanted.test(item)) {
@@ -58,20 +58,20 @@ public record Trail(Archive archive, String key) {
     /** Visits every item, so it is for a short trail. */
     public void forEach(Consumer<Decoder> action) {
         for (long position = newest(); position != NONE; ) {
-            Decoder link = archive.read(position).value();
+            Decoder link = history.read(position).value();
             position = link.number();
             action.accept(link);
         }
     }
 
     private long newest() {
-        Archive.Item item = archive.find(key);
+        ShardHistory.Item item = history.find(key);
         return item == null ? NONE : item.position();
     }
 
     private boolean isLink(long position) {
-        return position < archive.end()
-                && archive.scan(position, _ -> false)
-                && archive.read(position).key().equals(key);
+        return position < history.end()
+                && history.scan(position, _ -> false)
+                && history.read(position).key().equals(key);
     }
 }

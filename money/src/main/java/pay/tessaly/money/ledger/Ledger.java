@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
@@ -32,7 +32,7 @@ import pay.tessaly.money.saga.Verdict;
 
 /** One ledger shard: the journal, balances and payouts of a range of sellers. It sums to zero on its own. */
 public final class Ledger implements SagaStateMachine {
-    private final Archive archive;
+    private final ShardHistory history;
     private final Journal journal;
     private final Sagas<Payout> payouts;
     private final Finance finance;
@@ -57,17 +57,17 @@ public final class Ledger implements SagaStateMachine {
         Reply adopt(LedgerCommand.PayOut asked, long nowMs, Effects effects);
     }
 
-    public Ledger(Archive archive) {
-        this(archive, Balances.IN_MEMORY);
+    public Ledger(ShardHistory history) {
+        this(history, Balances.IN_MEMORY);
     }
 
-    public Ledger(Archive archive, int accountsInMemory) {
-        this.archive = archive;
-        journal = new Journal(archive, accountsInMemory);
-        payouts = new Sagas<>(archive, Stored.PAYOUT, Payout::read);
-        finance = new Finance(archive, this::level, journal, key -> payouts.find(key) != null, this::startPayout);
-        pending = new PendingFunds(archive, journal);
-        declines = new Declines(archive);
+    public Ledger(ShardHistory history, int accountsInMemory) {
+        this.history = history;
+        journal = new Journal(history, accountsInMemory);
+        payouts = new Sagas<>(history, Stored.PAYOUT, Payout::read);
+        finance = new Finance(history, this::level, journal, key -> payouts.find(key) != null, this::startPayout);
+        pending = new PendingFunds(history, journal);
+        declines = new Declines(history);
     }
 
     @Override
@@ -250,7 +250,7 @@ public final class Ledger implements SagaStateMachine {
 
     /** The ids of a seller's payouts. */
     public Trail payoutsOf(String seller) {
-        return Trail.named(archive, "p:" + seller);
+        return Trail.named(history, "p:" + seller);
     }
 
     public PendingFunds pending() {
@@ -263,14 +263,14 @@ public final class Ledger implements SagaStateMachine {
 
     /** For a return that release 0.2 booked. Its amount goes beside the payout, whose new record would be a second event. */
     public void noteFirstReturn(String payoutOperation, long amount) {
-        archive.append(Stored.LATE_FACT_INDEX, returnKey(payoutOperation), out -> out.number(amount));
+        history.append(Stored.LATE_FACT_INDEX, returnKey(payoutOperation), out -> out.number(amount));
     }
 
     /** The payout, with all that has come back of it. */
     public @Nullable Payout findWithReturns(String key) {
         Payout payout = payouts.find(key);
         if (payout != null && payout.lacksReturnedAmount()) {
-            Archive.Item noted = archive.find(returnKey(payout.step().operation()));
+            ShardHistory.Item noted = history.find(returnKey(payout.step().operation()));
             if (noted != null) {
                 payout.setFirstReturn(noted.value().number());
             }

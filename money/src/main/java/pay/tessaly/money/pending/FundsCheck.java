@@ -6,9 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.PostedEntry;
@@ -17,7 +17,7 @@ import pay.tessaly.money.saga.Stored;
 /**
  * Holds the pending account against the legs. Each record of a leg's {@link Funds} must have what the entries before it have
  * left in that account for the leg, and each entry that changes the account must be followed by its leg's record. If too many
- * legs are pending at once for the memory allowed, it leaves some to further passes over the archive.
+ * legs are pending at once for the memory allowed, it leaves some to further passes over the history.
  */
 public final class FundsCheck {
     private static final int MAX_FAULTS = 10;
@@ -49,8 +49,8 @@ public final class FundsCheck {
         maxLegs = Math.max(2, maxBytes / BYTES_PER_LEG);
     }
 
-    /** Takes each record of the archive in order, and leaves its value unread. */
-    public void add(Archive.Item item) {
+    /** Takes each record of the history in order, and leaves its value unread. */
+    public void add(ShardHistory.Item item) {
         Part present = part;
         if (present == null) {
             return;
@@ -107,7 +107,7 @@ public final class FundsCheck {
         recordDue = next;
     }
 
-    /** Follows the last record. Returns whether the archive must be added once more. */
+    /** Follows the last record. Returns whether the history must be added once more. */
     public boolean startNextPass() {
         expectRecordOf(null);
         inAccount.clear();

@@ -3,10 +3,10 @@ package pay.tessaly.money.pending;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
@@ -28,21 +28,21 @@ import pay.tessaly.money.saga.Stored;
  * The move to or from the pending account is posted by the command that posts its cause. Payouts are commands of this
  * same shard, so none can see the money in between, and they need no rule of their own.
  *
- * <p>Each leg's {@link Funds} are only in the archive, and so is nearly all of the index of their times.
+ * <p>Each leg's {@link Funds} are only in the history, and so is nearly all of the index of their times.
  */
 public final class PendingFunds implements Encodable {
     /** For one page of a list, which is read on the shard's reactor in one go. */
     private static final int MAX_LEGS_READ = 1000;
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final Journal journal;
     private final DeadlineIndex deadlines;
     private long count;
 
-    public PendingFunds(Archive archive, Journal journal) {
-        this.archive = archive;
+    public PendingFunds(ShardHistory history, Journal journal) {
+        this.history = history;
         this.journal = journal;
-        deadlines = new DeadlineIndex(archive);
+        deadlines = new DeadlineIndex(history);
     }
 
     /** Posts an entry from a checkout shard, with what it does to its leg's pending funds. */
@@ -86,7 +86,7 @@ public final class PendingFunds implements Encodable {
     private long earnedBefore(Entry sale) {
         long[] earned = {0};
         journal.besideSales(sale.checkout()).forEach(link -> {
-            Entry earlier = PlacedEntry.at(archive, link.number()).entry();
+            Entry earlier = PlacedEntry.at(history, link.number()).entry();
             if (earlier.seller().equals(sale.seller()) && earlier.currency().equals(sale.currency())) {
                 earned[0] += earnedBy(earlier);
             }
@@ -119,7 +119,7 @@ public final class PendingFunds implements Encodable {
      */
     public void releaseDue(long nowMs, int limit) {
         deadlines.takeDue(nowMs, limit, position -> {
-            Funds first = Funds.read(archive.read(position).value());
+            Funds first = Funds.read(history.read(position).value());
             release(requireNonNull(find(first.checkout(), first.seller())), Funds.State.RELEASED_BY_TIME, nowMs);
         });
     }
@@ -145,11 +145,11 @@ public final class PendingFunds implements Encodable {
 
     private long save(Funds funds) {
         int kind = funds.isPending() ? Stored.PENDING_FUNDS : Stored.RELEASED_FUNDS;
-        return archive.append(kind, key(funds.checkout(), funds.seller()), funds);
+        return history.append(kind, key(funds.checkout(), funds.seller()), funds);
     }
 
     public @Nullable Funds find(String checkout, String seller) {
-        Archive.Item item = archive.find(key(checkout, seller));
+        ShardHistory.Item item = history.find(key(checkout, seller));
         return item == null ? null : Funds.read(item.value());
     }
 
@@ -171,7 +171,7 @@ public final class PendingFunds implements Encodable {
 
     /** The checkouts in which a seller's funds have been pending. */
     private Trail checkoutsOf(String seller) {
-        return Trail.named(archive, "f:" + seller);
+        return Trail.named(history, "f:" + seller);
     }
 
     /** The legs that have yet to be released. */

@@ -3,10 +3,10 @@ package pay.tessaly.money.reconcile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.EndedLeg;
@@ -33,8 +33,8 @@ public record Booked(Movement movement, String checkout, String seller) implemen
         return checkout.isEmpty() ? seller : checkout;
     }
 
-    /** Lists the movements in a record of the archive that the feed has a row for. Over the whole archive, each is listed once. */
-    public static void forEachIn(Archive.Item item, Consumer<Booked> action) {
+    /** Lists the movements in a record of the history that the feed has a row for. Over the whole history, each is listed once. */
+    public static void forEachIn(ShardHistory.Item item, Consumer<Booked> action) {
         switch (item.kind()) {
             case Stored.CHECKOUT -> forEachIn(Checkout.read(item.key(), item.value()), action);
             case Stored.ENDED_LEG -> {
@@ -43,7 +43,7 @@ public record Booked(Movement movement, String checkout, String seller) implemen
             }
             case Stored.REFUND, Stored.PAYOUT -> {
                 Saga saga = transferIn(item);
-                // A returned payout was archived before, when it was paid.
+                // A returned payout was written to the history before, when it was paid.
                 if (!(saga instanceof Payout payout && payout.phase() == Payout.Phase.RETURNED)) {
                     forEachIn(saga, action);
                 }
@@ -73,14 +73,14 @@ public record Booked(Movement movement, String checkout, String seller) implemen
         }
     }
 
-    private static Saga transferIn(Archive.Item item) {
+    private static Saga transferIn(ShardHistory.Item item) {
         return item.kind() == Stored.REFUND
                 ? Refund.read(item.key(), item.value())
                 : Payout.read(item.key(), item.value());
     }
 
     /** The movements of the saga or late fact whose latest record this is. */
-    public static List<Booked> allOf(Archive.Item item) {
+    public static List<Booked> allOf(ShardHistory.Item item) {
         List<Booked> all = new ArrayList<>();
         if (item.kind() == Stored.PAYOUT) {
             forEachIn(transferIn(item), all::add);

@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Clawbacks;
 import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.journal.Entry;
@@ -23,10 +23,10 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
-/** One shard's breaks, and their entries. A restore can bring millions, so they live in the archive, with a bit each here. */
+/** One shard's breaks, and their entries. A restore can bring millions, so they live in the history, with a bit each here. */
 public final class Breaks implements Encodable, Clawbacks.Suspense {
     private final int shard;
-    private final Archive archive;
+    private final ShardHistory history;
     private final Books books;
     private final BitSet open = new BitSet();
     private int count;
@@ -35,9 +35,9 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
     /** Of the breaks that are opened from now on. */
     private int series;
 
-    Breaks(int shard, Archive archive, Books books) {
+    Breaks(int shard, ShardHistory history, Books books) {
         this.shard = shard;
-        this.archive = archive;
+        this.history = history;
         this.books = books;
     }
 
@@ -62,13 +62,13 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
             boolean repeated = earlier != null && found.inLedger() == null;
             add(repeated ? found.because(Difference.Cause.DUPLICATE) : single, cleared, nowMs);
             if (earlier == null) {
-                archive.append(Stored.BREAK_INDEX, operationKey, out -> out.number(count));
+                history.append(Stored.BREAK_INDEX, operationKey, out -> out.number(count));
             }
         }
     }
 
     private @Nullable Break firstOf(String operationKey) {
-        Archive.Item indexed = archive.find(operationKey);
+        ShardHistory.Item indexed = history.find(operationKey);
         return indexed == null ? null : findOwn(indexed.value().count());
     }
 
@@ -96,7 +96,7 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
 
     /** The number of the break that the failure's row opened, and that its booking has then completed, or 0. */
     public int openedAheadOf(Movement failure, String owner) {
-        Archive.Item indexed = archive.find(operationKey(failure, owner));
+        ShardHistory.Item indexed = history.find(operationKey(failure, owner));
         Break found = indexed == null ? null : find(indexed.value().count());
         return found == null || found.difference().inLedger() == null ? 0 : found.number();
     }
@@ -181,8 +181,8 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
     /** Posts this version's resolution once more, however often it is asked to. */
     void postAgain(Break resolved, long nowMs) {
         String done = "!posted-again:" + resolved.number() + ':' + resolved.version();
-        if (archive.find(done) == null) {
-            archive.append(Stored.BREAK_INDEX, done, out -> out.number(resolved.number()));
+        if (history.find(done) == null) {
+            history.append(Stored.BREAK_INDEX, done, out -> out.number(resolved.number()));
             moveFromSuspense(resolved, 1, nowMs);
         }
     }
@@ -316,12 +316,12 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
 
     private Break save(Break changed) {
         open.set(changed.number(), changed.isOpen());
-        archive.append(Stored.BREAK, key(changed.number()), changed);
+        history.append(Stored.BREAK, key(changed.number()), changed);
         return changed;
     }
 
     public @Nullable Break find(int number) {
-        Archive.Item item = archive.find(key(number));
+        ShardHistory.Item item = history.find(key(number));
         return item == null ? null : Break.read(item.value());
     }
 

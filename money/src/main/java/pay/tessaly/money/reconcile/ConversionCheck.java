@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.ConvertedLeg;
 import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -18,7 +18,7 @@ import pay.tessaly.money.saga.Stored;
  * that were charged back, and once more for their totals.
  */
 public final class ConversionCheck {
-    private final Archive archive;
+    private final ShardHistory history;
     private final Orchestrator shard;
     private final Map<String, ConvertedLeg> legs = new LinkedHashMap<>();
     private final Map<String, Break> breakByChargeback = new HashMap<>();
@@ -31,15 +31,15 @@ public final class ConversionCheck {
     private int settledLegs;
     private long position;
 
-    public ConversionCheck(Archive archive, Orchestrator shard) {
-        this.archive = archive;
+    public ConversionCheck(ShardHistory history, Orchestrator shard) {
+        this.history = history;
         this.shard = shard;
     }
 
     /** Reads up to this many records. Returns whether it has read all that it needs. */
     public boolean read(int records) {
         int[] left = {records};
-        archive.scan(position, item -> {
+        history.scan(position, item -> {
             if (isAtEndOfPass(item.position())) {
                 return false;
             }
@@ -67,7 +67,7 @@ public final class ConversionCheck {
         return knowsLegs ? settledLegs == legs.size() : at >= shard.firstLevelEnd();
     }
 
-    private void find(Archive.Item item) {
+    private void find(ShardHistory.Item item) {
         if (item.kind() == Stored.LATE_FACT) {
             Booked fact = LateFact.read(item.value()).booked();
             if (shard.ownership().owns(fact.checkout())) {
@@ -93,7 +93,7 @@ public final class ConversionCheck {
         return before == null ? null : new ConvertedLeg.ChangedBreak(now.number(), before);
     }
 
-    private void follow(Archive.Item item) {
+    private void follow(ShardHistory.Item item) {
         if (item.kind() == Stored.REFUNDABLE) {
             ConvertedLeg leg = legs.get(item.key());
             if (leg != null && !leg.isSettled()) {

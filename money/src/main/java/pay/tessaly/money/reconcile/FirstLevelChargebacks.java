@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Clawbacks;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -70,14 +70,14 @@ record FirstLevelChargebacks(Orchestrator shard) {
     }
 
     /** @param position that of a chargeback's record */
-    void handOver(Archive archive, long position) {
-        List<Archive.Item> records = new ArrayList<>();
+    void handOver(ShardHistory history, long position) {
+        List<ShardHistory.Item> records = new ArrayList<>();
         for (long at = position;
-                at < archive.end() && records.size() < RECORDS_PER_FACT;
+                at < history.end() && records.size() < RECORDS_PER_FACT;
                 at = records.getLast().next()) {
-            records.add(archive.read(at));
+            records.add(history.read(at));
         }
-        Booked booked = LateFact.read(archive.read(position).value()).booked();
+        Booked booked = LateFact.read(history.read(position).value()).booked();
         Movement fact = booked.movement();
         Break found = records.getLast().kind() == Stored.BREAK
                 ? Break.read(records.getLast().value())

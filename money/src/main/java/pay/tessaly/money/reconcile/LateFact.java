@@ -2,11 +2,11 @@ package pay.tessaly.money.reconcile;
 
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 
 /**
  * Something that the gateway did by itself, and that is booked.
@@ -24,7 +24,7 @@ public record LateFact(
     private static final int SILENT = 126;
 
     /**
-     * The archive's key, which is also its event's. An id is unique only at its own gateway, so from V0_4 the key also has the
+     * The history's key, which is also its event's. An id is unique only at its own gateway, so from V0_4 the key also has the
      * fact's owner, from which that gateway follows, or else the gateway's number.
      */
     static String key(Booked fact, int gateway, FeatureLevel level) {
@@ -58,31 +58,34 @@ public record LateFact(
     }
 
     /** The record of a fact about this checkout, or about this seller's payout. */
-    public static Archive.@Nullable Item find(Archive archive, String operation, String owner, FeatureLevel level) {
+    public static ShardHistory.@Nullable Item find(
+            ShardHistory history, String operation, String owner, FeatureLevel level) {
         return find(
-                archive, key(operation, owner), operation, old -> old.owner().equals(owner), level);
+                history, key(operation, owner), operation, old -> old.owner().equals(owner), level);
     }
 
     /** What that record has as booked. */
-    public static @Nullable Movement findMovement(Archive archive, String operation, String owner, FeatureLevel level) {
-        Archive.Item record = find(archive, operation, owner, level);
+    public static @Nullable Movement findMovement(
+            ShardHistory history, String operation, String owner, FeatureLevel level) {
+        ShardHistory.Item record = find(history, operation, owner, level);
         return record == null ? null : read(record.value()).booked.movement();
     }
 
     /** The record of a fee or bank transfer. */
-    public static Archive.@Nullable Item find(Archive archive, Movement row, int gateway, FeatureLevel level) {
+    public static ShardHistory.@Nullable Item find(
+            ShardHistory history, Movement row, int gateway, FeatureLevel level) {
         return find(
-                archive, key(row.id(), gateway), row.id(), old -> old.movement().equals(row), level);
+                history, key(row.id(), gateway), row.id(), old -> old.movement().equals(row), level);
     }
 
     /** @param isSame tells whether what an earlier release booked under this id is the fact */
-    private static Archive.@Nullable Item find(
-            Archive archive, String key, String operation, Predicate<Booked> isSame, FeatureLevel level) {
-        Archive.Item old = archive.find(plainKey(operation));
+    private static ShardHistory.@Nullable Item find(
+            ShardHistory history, String key, String operation, Predicate<Booked> isSame, FeatureLevel level) {
+        ShardHistory.Item old = history.find(plainKey(operation));
         return !level.atLeast(FeatureLevel.V0_4)
                         || (old != null && isSame.test(read(old.value().fork()).booked))
                 ? old
-                : archive.find(key);
+                : history.find(key);
     }
 
     public String id() {

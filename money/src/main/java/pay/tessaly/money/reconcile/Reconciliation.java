@@ -9,12 +9,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Entry;
@@ -35,7 +35,7 @@ public final class Reconciliation implements Encodable {
     private static final String TOLD_KEY = "!facts-told";
 
     private final int shard;
-    private final Archive archive;
+    private final ShardHistory history;
     private final Books books;
     private final Breaks breaks;
     private final Failures failures = new Failures(this);
@@ -50,12 +50,12 @@ public final class Reconciliation implements Encodable {
     private int lateFacts;
     private byte[] progress = new byte[0];
 
-    public Reconciliation(int shard, Archive archive, Books books) {
+    public Reconciliation(int shard, ShardHistory history, Books books) {
         this.shard = shard;
-        this.archive = archive;
+        this.history = history;
         this.books = books;
-        breaks = new Breaks(shard, archive, books);
-        unknownFailures = new UnknownFailures(archive, this);
+        breaks = new Breaks(shard, history, books);
+        unknownFailures = new UnknownFailures(history, this);
         books.declines().bookFailuresWith(failures);
         if (books instanceof CheckoutBooks checkouts) {
             checkouts.shard().clawbacks().keepExcessIn(breaks);
@@ -88,7 +88,7 @@ public final class Reconciliation implements Encodable {
                             .filter(fact -> books.ownership().owns(fact.booked().subject()))
                             .forEach(fact -> announceIfWaiting(fact, nowMs));
                 }
-                archive.append(Stored.LATE_FACT_INDEX, TOLD_KEY, out -> out.number(count));
+                history.append(Stored.LATE_FACT_INDEX, TOLD_KEY, out -> out.number(count));
                 yield Verdict.OK;
             }
             case ReconcileCommand.Correct(Correction correction) -> {
@@ -219,7 +219,7 @@ public final class Reconciliation implements Encodable {
      */
     boolean compareWithBookedFailure(Difference found, long nowMs) {
         Movement row = found.either();
-        Movement booked = LateFact.findMovement(archive, row.id(), found.owner(), books.level());
+        Movement booked = LateFact.findMovement(history, row.id(), found.owner(), books.level());
         if (booked == null || booked.type() != row.type()) {
             return false;
         }
@@ -270,7 +270,7 @@ public final class Reconciliation implements Encodable {
     void post(Movement fact, OperationRef parent, long nowMs) {
         String seller = books.sellerOf(parent);
         long excess = books.book(fact, parent, nowMs);
-        Archive.Item listed = LateFact.find(archive, fact.id(), parent.owner(), books.level());
+        ShardHistory.Item listed = LateFact.find(history, fact.id(), parent.owner(), books.level());
         boolean mayWait = fact.type().isFailure() && failures.awaitsEndOfSaga(parent);
         if (listed == null) {
             record(fact, parent, seller, mayWait, nowMs);
@@ -289,9 +289,9 @@ public final class Reconciliation implements Encodable {
     }
 
     private void announce(String key, LateFact silent, String seller, long nowMs) {
-        long position = archive.append(Stored.LATE_FACT, key, silent.announced(seller, nowMs));
+        long position = history.append(Stored.LATE_FACT, key, silent.announced(seller, nowMs));
         if (silent.shard() == shard && !silent.booked().seller().equals(seller)) {
-            archive.append(Stored.LATE_FACT_INDEX, numberKey(silent.number()), out -> out.number(position));
+            history.append(Stored.LATE_FACT_INDEX, numberKey(silent.number()), out -> out.number(position));
         }
     }
 
@@ -306,7 +306,7 @@ public final class Reconciliation implements Encodable {
 
     private void announceIfWaiting(LateFact fact, long nowMs) {
         String key = LateFact.key(fact.booked(), 0, books.level());
-        Archive.Item latest = fact.isSilent() ? archive.find(key) : null;
+        ShardHistory.Item latest = fact.isSilent() ? history.find(key) : null;
         if (latest != null && LateFact.read(latest.value()).isSilent() && failures.deservesEvent(fact)) {
             announce(key, fact, failures.sellerOf(fact), nowMs);
         }
@@ -343,7 +343,7 @@ public final class Reconciliation implements Encodable {
     private Reply book(Movement row, int gateway, long nowMs) {
         if (row.type().isStandalone()
                 && books.level().atLeast(row.type().since())
-                && LateFact.find(archive, row, gateway, books.level()) == null) {
+                && LateFact.find(history, row, gateway, books.level()) == null) {
             EntryKind kind = row.type() == Movement.Type.FEE
                     ? EntryKind.GATEWAY_FEE
                     : row.net() < 0 ? EntryKind.TRANSFER_TO_BANK : EntryKind.TRANSFER_FROM_BANK;
@@ -359,16 +359,16 @@ public final class Reconciliation implements Encodable {
 
     boolean isNew(Movement fact, OperationRef parent) {
         return books.level().atLeast(fact.type().since())
-                && LateFact.find(archive, fact.id(), parent.owner(), books.level()) == null;
+                && LateFact.find(history, fact.id(), parent.owner(), books.level()) == null;
     }
 
     private void record(Booked fact, int gateway, String transfer, boolean isSilent, long nowMs) {
         lateFacts++;
-        long position = archive.append(
+        long position = history.append(
                 Stored.LATE_FACT,
                 LateFact.key(fact, gateway, books.level()),
                 new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent));
-        archive.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
+        history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }
 
     /** Follows {@link pay.tessaly.money.saga.SagaStateMachine#upgrade}. */
@@ -378,9 +378,9 @@ public final class Reconciliation implements Encodable {
                 long position = positionOf(number);
                 switch (books) {
                     case CheckoutBooks checkouts ->
-                        new FirstLevelChargebacks(checkouts.shard()).handOver(archive, position);
+                        new FirstLevelChargebacks(checkouts.shard()).handOver(history, position);
                     case PayoutBooks payouts -> {
-                        Movement fact = LateFact.read(archive.read(position).value())
+                        Movement fact = LateFact.read(history.read(position).value())
                                 .booked()
                                 .movement();
                         payouts.shard().noteFirstReturn(fact.parent(), fact.amount());
@@ -405,12 +405,12 @@ public final class Reconciliation implements Encodable {
 
     /** See {@link ReconcileCommand.Told}. */
     public int factsTold() {
-        Archive.Item told = archive.find(TOLD_KEY);
+        ShardHistory.Item told = history.find(TOLD_KEY);
         return told == null ? 0 : told.value().count();
     }
 
     private long positionOf(int lateFact) {
-        return requireNonNull(archive.find(numberKey(lateFact))).value().number();
+        return requireNonNull(history.find(numberKey(lateFact))).value().number();
     }
 
     /** The last that was saved for a gateway whose feed this shard reads. */
@@ -433,7 +433,7 @@ public final class Reconciliation implements Encodable {
     private List<LateFact> lateFacts(IntStream numbers, int limit) {
         return numbers.limit(limit)
                 .mapToObj(
-                        number -> LateFact.read(archive.read(positionOf(number)).value()))
+                        number -> LateFact.read(history.read(positionOf(number)).value()))
                 .toList();
     }
 

@@ -2,8 +2,8 @@ package pay.tessaly.money.reconcile;
 
 import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 
 /**
@@ -14,7 +14,7 @@ import pay.tessaly.money.saga.Stored;
  * <p>A row that names no owner is on the shard of its id, and has its gateway's name as its parent. That shard is
  * {@link ReconcileCommand.FailedElsewhere told} of each failure. A row that release 0.3 read names no gateway, and pairs with any.
  */
-record UnknownFailures(Archive archive, Reconciliation state) {
+record UnknownFailures(ShardHistory history, Reconciliation state) {
     /** Whether this row, as it is now understood, is a failure that is booked. */
     boolean isBooked(Movement row, String owner) {
         if (owner.isEmpty()) {
@@ -22,7 +22,7 @@ record UnknownFailures(Archive archive, Reconciliation state) {
             return row.parent().isEmpty() ? !gateways.isEmpty() : gateways.contains(row.parent());
         }
         Movement booked =
-                LateFact.findMovement(archive, row.id(), owner, state.books().level());
+                LateFact.findMovement(history, row.id(), owner, state.books().level());
         return booked != null && booked.type().isFailure() && termsOf(booked).equals(termsOf(row));
     }
 
@@ -30,7 +30,7 @@ record UnknownFailures(Archive archive, Reconciliation state) {
     void await(Movement row, String owner, int breakNumber) {
         List<Integer> numbers = new ArrayList<>(breaksOf(row, owner));
         numbers.add(breakNumber);
-        archive.append(
+        history.append(
                 Stored.BREAK_INDEX, rowsKey(row, owner), out -> out.list(numbers, (each, to) -> to.number(each)));
     }
 
@@ -46,7 +46,7 @@ record UnknownFailures(Archive archive, Reconciliation state) {
         if (!isBooked(failure, "")) {
             List<String> gateways = new ArrayList<>(gatewaysOf(failure));
             gateways.add(failure.parent());
-            archive.append(
+            history.append(
                     Stored.BREAK_INDEX, toldKey(failure), out -> out.list(gateways, (each, to) -> to.text(each)));
             bookedHere(failure, "", nowMs);
             bookedHere(new Movement(failure.id(), failure.type(), failure.currency(), failure.amount(), ""), "", nowMs);
@@ -55,12 +55,12 @@ record UnknownFailures(Archive archive, Reconciliation state) {
 
     /** Those at which a failure with these terms is booked. */
     private List<String> gatewaysOf(Movement row) {
-        Archive.Item item = archive.find(toldKey(row));
+        ShardHistory.Item item = history.find(toldKey(row));
         return item == null ? List.of() : item.value().list(Decoder::text);
     }
 
     private List<Integer> breaksOf(Movement row, String owner) {
-        Archive.Item item = archive.find(rowsKey(row, owner));
+        ShardHistory.Item item = history.find(rowsKey(row, owner));
         return item == null ? List.of() : item.value().list(Decoder::count);
     }
 

@@ -4,13 +4,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 
 /**
- * Positions in the archive by their deadlines: a priority queue that keeps nearly all of itself in the archive too.
+ * Positions in the history by their deadlines: a priority queue that keeps nearly all of itself in the history too.
  * Each {@value #PAGE_ENTRIES} additions are written as one sorted page, of which memory keeps only a cursor. Pages are
  * merged as they fall due and never rewritten, so deadlines may come in any order.
  */
@@ -31,20 +31,21 @@ public final class DeadlineIndex implements Encodable {
     /** @param dueMs of the entry that follows the {@code taken} ones */
     private record Cursor(long dueMs, long page, int taken) {}
 
-    private final Archive archive;
+    private final ShardHistory history;
     private final TreeSet<Deadline> unpaged =
             new TreeSet<>(Comparator.comparingLong(Deadline::dueMs).thenComparingLong(Deadline::position));
     private final TreeSet<Cursor> cursors =
             new TreeSet<>(Comparator.comparingLong(Cursor::dueMs).thenComparingLong(Cursor::page));
 
-    public DeadlineIndex(Archive archive) {
-        this.archive = archive;
+    public DeadlineIndex(ShardHistory history) {
+        this.history = history;
     }
 
     public void add(long dueMs, long position) {
         unpaged.add(new Deadline(dueMs, position));
         if (unpaged.size() == PAGE_ENTRIES) {
-            long page = archive.append(Stored.DEADLINES, Archive.NO_KEY, out -> out.list(unpaged, Deadline::write));
+            long page =
+                    history.append(Stored.DEADLINES, ShardHistory.NO_KEY, out -> out.list(unpaged, Deadline::write));
             cursors.add(new Cursor(unpaged.first().dueMs, page, 0));
             unpaged.clear();
         }
@@ -71,7 +72,7 @@ public final class DeadlineIndex implements Encodable {
     }
 
     private int takeFromPage(Cursor cursor, long nowMs, int limit, LongConsumer action) {
-        List<Deadline> page = archive.read(cursor.page).value().list(Deadline::read);
+        List<Deadline> page = history.read(cursor.page).value().list(Deadline::read);
         int next = cursor.taken;
         for (; next < page.size() && next - cursor.taken < limit && page.get(next).dueMs <= nowMs; next++) {
             action.accept(page.get(next).position);

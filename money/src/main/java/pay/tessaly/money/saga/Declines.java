@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 
 /**
  * Every {@link Decline} that a shard has heard of since V0_4, whatever its saga was doing. An operation's success, its
@@ -50,12 +50,12 @@ public final class Declines {
         void closeBreak(Decline decline, long nowMs);
     }
 
-    private final Archive archive;
+    private final ShardHistory history;
 
     private @Nullable Booker booker;
 
-    public Declines(Archive archive) {
-        this.archive = archive;
+    public Declines(ShardHistory history) {
+        this.history = history;
     }
 
     public void bookFailuresWith(Booker reconciliation) {
@@ -97,7 +97,7 @@ public final class Declines {
 
     public void save(Decline decline, Row row) {
         String key = key(decline.ref().owner(), decline.operation(), decline.currency(), decline.amount());
-        archive.append(Stored.DECLINE, key, new Saved(decline, row));
+        history.append(Stored.DECLINE, key, new Saved(decline, row));
     }
 
     public boolean contains(String owner, String operation, String currency, long amount) {
@@ -109,7 +109,7 @@ public final class Declines {
     }
 
     public @Nullable Saved find(String owner, String operation, String currency, long amount) {
-        Archive.Item item = archive.find(key(owner, operation, currency, amount));
+        ShardHistory.Item item = history.find(key(owner, operation, currency, amount));
         return item == null ? null : Saved.read(item.value());
     }
 

@@ -3,13 +3,13 @@ package pay.tessaly.money.saga;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 
 /**
- * Open sagas that are only in the archive, because they wait for a client and may do so for days.
+ * Open sagas that are only in the history, because they wait for a client and may do so for days.
  *
  * <p>A saga is parked if it isn't in memory and its latest record is a parked one. Every such record gets an entry in
  * the deadline index, and only the command that wakes the saga takes that entry out. So each open saga is either in
@@ -20,16 +20,16 @@ import pay.tessaly.base.Encoder;
  * others is ahead of them.
  */
 public final class ParkedSagas implements Encodable {
-    private final Archive archive;
+    private final ShardHistory history;
     private final DeadlineIndex deadlines;
     private final DeadlineIndex urgentDeadlines;
     private boolean keepsUrgentApart;
     private long count;
 
-    ParkedSagas(Archive archive) {
-        this.archive = archive;
-        deadlines = new DeadlineIndex(archive);
-        urgentDeadlines = new DeadlineIndex(archive);
+    ParkedSagas(ShardHistory history) {
+        this.history = history;
+        deadlines = new DeadlineIndex(history);
+        urgentDeadlines = new DeadlineIndex(history);
     }
 
     /** From now on the binary form has both indexes. An urgent saga that is in the common one moves when it is next parked. */
@@ -51,13 +51,13 @@ public final class ParkedSagas implements Encodable {
     }
 
     void park(Saga saga) {
-        index(keepsUrgentApart && saga.isUrgent()).add(saga.dueMs(), archive.append(Stored.PARKED, saga.key(), saga));
+        index(keepsUrgentApart && saga.isUrgent()).add(saga.dueMs(), history.append(Stored.PARKED, saga.key(), saga));
         count++;
     }
 
     /** For a saga that isn't in memory. */
     boolean contains(String key) {
-        Archive.Item item = count == 0 ? null : archive.find(key);
+        ShardHistory.Item item = count == 0 ? null : history.find(key);
         return item != null && item.kind() == Stored.PARKED;
     }
 
@@ -71,10 +71,10 @@ public final class ParkedSagas implements Encodable {
     }
 
     /** Takes up to {@code limit} entries that are due, and gives the records of those that no later record hides. */
-    void takeDue(boolean urgent, long nowMs, int limit, Consumer<Archive.Item> action) {
+    void takeDue(boolean urgent, long nowMs, int limit, Consumer<ShardHistory.Item> action) {
         index(urgent).takeDue(nowMs, limit, position -> {
-            Archive.Item latest =
-                    requireNonNull(archive.find(archive.read(position).key()));
+            ShardHistory.Item latest =
+                    requireNonNull(history.find(history.read(position).key()));
             if (latest.position() == position) {
                 action.accept(latest);
             }

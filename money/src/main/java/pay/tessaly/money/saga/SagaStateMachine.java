@@ -8,7 +8,7 @@ import pay.tessaly.base.FeatureLevel;
 
 /**
  * The whole state of one shard, as a deterministic state machine: the same commands and times give the same state.
- * Its binary form holds all that isn't in the archive.
+ * Its binary form holds all that isn't in the history.
  */
 public interface SagaStateMachine extends Encodable {
     Reply apply(Decoder command, long nowMs, Effects effects);

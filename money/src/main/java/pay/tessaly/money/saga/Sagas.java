@@ -9,15 +9,15 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.PackedMap;
+import pay.tessaly.base.ShardHistory;
 
 /**
- * The sagas of one kind on one shard: busy ones in memory, idle and final ones in the archive. On a shard with many open, those
+ * The sagas of one kind on one shard: busy ones in memory, idle and final ones in the history. On a shard with many open, those
  * that wait for the gateway are packed into bytes: each is otherwise some fifty objects for the collector to copy.
  */
 public final class Sagas<S extends Saga> implements Encodable {
@@ -26,21 +26,21 @@ public final class Sagas<S extends Saga> implements Encodable {
     private final Map<String, S> active = new LinkedHashMap<>();
     private final PackedMap packed = new PackedMap();
     private final ParkedSagas parked;
-    private final Archive archive;
+    private final ShardHistory history;
     private final int kind;
     private final BiFunction<String, Decoder, S> reader;
     private boolean parks;
 
-    /** Completes the sagas that were archived before this position, by a release that kept less in them. */
+    /** Completes the sagas that were written to the history before this position, by a release that kept less in them. */
     private Consumer<S> completeOld = _ -> {};
 
     private long oldEnd;
 
-    public Sagas(Archive archive, int kind, BiFunction<String, Decoder, S> reader) {
-        this.archive = archive;
+    public Sagas(ShardHistory history, int kind, BiFunction<String, Decoder, S> reader) {
+        this.history = history;
         this.kind = kind;
         this.reader = reader;
-        parked = new ParkedSagas(archive);
+        parked = new ParkedSagas(history);
     }
 
     /** From now on a saga is parked when it becomes idle, and the binary form has the parked ones' index. */
@@ -48,8 +48,8 @@ public final class Sagas<S extends Saga> implements Encodable {
         parks = true;
     }
 
-    public void completeWhenRead(long archivedBefore, Consumer<S> complete) {
-        oldEnd = archivedBefore;
+    public void completeWhenRead(long storedBefore, Consumer<S> complete) {
+        oldEnd = storedBefore;
         completeOld = complete;
     }
 
@@ -62,11 +62,11 @@ public final class Sagas<S extends Saga> implements Encodable {
         if (saga != null) {
             return saga;
         }
-        Archive.Item item = archive.find(key);
+        ShardHistory.Item item = history.find(key);
         return item == null ? null : read(item);
     }
 
-    private S read(Archive.Item item) {
+    private S read(ShardHistory.Item item) {
         S saga = reader.apply(item.key(), item.value());
         if (item.position() < oldEnd) {
             completeOld.accept(saga);
@@ -84,7 +84,7 @@ public final class Sagas<S extends Saga> implements Encodable {
         if (bytes != null) {
             return Reply.of(bytes::copyRest);
         }
-        Archive.Item item = archive.find(key);
+        ShardHistory.Item item = history.find(key);
         if (item == null) {
             return Verdict.NOT_FOUND;
         }
@@ -98,7 +98,7 @@ public final class Sagas<S extends Saga> implements Encodable {
         return bytes == null ? saga : reader.apply(key, bytes);
     }
 
-    /** Null unless it is idle. It unpacks nothing, and reads the archive only if something is parked. */
+    /** Null unless it is idle. It unpacks nothing, and reads the history only if something is parked. */
     public @Nullable S findIdle(String key) {
         S saga = isInMemory(key) || !parked.contains(key) ? active.get(key) : find(key);
         return saga != null && saga.isIdle() ? saga : null;
@@ -168,7 +168,7 @@ public final class Sagas<S extends Saga> implements Encodable {
         if (recordKind == Stored.PARKED) {
             parked.park(reader.apply(key, value));
         } else {
-            archive.append(recordKind, key, value::copyRest);
+            history.append(recordKind, key, value::copyRest);
         }
     }
 
@@ -208,14 +208,14 @@ public final class Sagas<S extends Saga> implements Encodable {
     }
 
     private void store(S saga, boolean isNew) {
-        boolean archived = saga.isFinal() || (parks && saga.isIdle());
-        boolean wasInMemory = archived ? evict(saga.key()) : keep(saga);
+        boolean onDisk = saga.isFinal() || (parks && saga.isIdle());
+        boolean wasInMemory = onDisk ? evict(saga.key()) : keep(saga);
         if (!wasInMemory && !isNew && parked.contains(saga.key())) {
             parked.countWoken();
         }
         if (saga.isFinal()) {
-            archive.append(kind, saga.key(), saga);
-        } else if (archived) {
+            history.append(kind, saga.key(), saga);
+        } else if (onDisk) {
             parked.park(saga);
         }
     }

@@ -1,6 +1,6 @@
 package pay.tessaly.money.saga;
 
-/** The kinds of record in a shard's archive. The numbers are stored, so they never change. */
+/** The kinds of record in a shard's history. The numbers are stored, so they never change. */
 public final class Stored {
     public static final int CHECKOUT = 1;
     public static final int REFUND = 2;

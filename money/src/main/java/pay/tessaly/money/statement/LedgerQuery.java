@@ -71,7 +71,7 @@ public sealed interface LedgerQuery extends Encodable {
             case Sale query -> Reply.of(SaleSearch.step(journal.history(query.seller, query.currency), query));
             case BesideSales(String checkout, long from, int limit) -> {
                 Trail trail = journal.besideSales(checkout);
-                yield trail.page(from, limit, link -> PlacedEntry.at(trail.archive(), link.number()));
+                yield trail.page(from, limit, link -> PlacedEntry.at(trail.history(), link.number()));
             }
             case Payouts(String seller, long from, int limit) ->
                 ledger.payoutsOf(seller).page(from, limit, link -> {

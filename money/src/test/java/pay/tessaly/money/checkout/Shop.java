@@ -25,8 +25,8 @@ import pay.tessaly.money.saga.Stored;
 /** A checkout shard and a ledger shard. Both go on from their binary form after every command. */
 final class Shop {
     final Desk desk = new Desk();
-    private final Desk archive = new Desk();
-    private Orchestrator orchestrator = new Orchestrator(archive, 1);
+    private final Desk history = new Desk();
+    private Orchestrator orchestrator = new Orchestrator(history, 1);
 
     static Order order(boolean manual, Split... splits) {
         List<Order.Leg> legs = IntStream.range(0, splits.length)
@@ -38,7 +38,7 @@ final class Shop {
     Reply apply(Encodable command) {
         Reply reply = orchestrator.apply(new Decoder(command.toBytes()), desk.nowMs, new Effects());
         byte[] image = orchestrator.toBytes();
-        orchestrator = new Orchestrator(archive, 1);
+        orchestrator = new Orchestrator(history, 1);
         orchestrator.load(new Decoder(image));
         assertThat(orchestrator.toBytes()).isEqualTo(image);
         return reply;

@@ -15,7 +15,7 @@ class ClosedPeriodTest {
     private static final long MIDNIGHT_MS = (DAY + 1) * 86_400_000;
     private static final Entry SALE = new Entry(EntryKind.SALE, "s", "USD", Split.whole(5), "c", "", "op");
 
-    private final Desk archive = new Desk();
+    private final Desk history = new Desk();
 
     @Test
     void aLeaderWhoseClockIsBehindCannotPostIntoAClosedDay() {
@@ -42,7 +42,7 @@ class ClosedPeriodTest {
     }
 
     private Ledger empty() {
-        Ledger ledger = new Ledger(archive);
+        Ledger ledger = new Ledger(history);
         ledger.upgrade(FeatureLevel.LATEST);
         return ledger;
     }

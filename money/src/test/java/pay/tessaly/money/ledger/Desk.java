@@ -11,11 +11,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
@@ -29,8 +29,8 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Verdict;
 
-/** A ledger on an archive in memory, with a clock that the test sets. */
-public final class Desk implements Archive {
+/** A ledger on a history in memory, with a clock that the test sets. */
+public final class Desk implements ShardHistory {
     record Kept(int kind, String key, byte[] bytes) {}
 
     public final List<GatewayCall> calls = new ArrayList<>();

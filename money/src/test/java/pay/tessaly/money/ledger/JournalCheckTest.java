@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.JournalCheck;
@@ -76,7 +76,7 @@ class JournalCheckTest {
     void theLossOfAnyRecordIsFound() {
         byte[] image = desk.ledger().toBytes();
         for (long position : List.copyOf(desk.records.keySet())) {
-            Archive.Item item = desk.read(position);
+            ShardHistory.Item item = desk.read(position);
             Desk.Kept kept = desk.records.remove(position);
             assertThat(check(image).faults())
                     .as("without a record of kind %d", item.kind())

@@ -25,7 +25,7 @@ class PendingFundsTest {
     private static final Split LEG = new Split(1000, 100, 70);
     private static final long WEEK_MS = 7 * 86_400_000L;
 
-    /** Later sellers are in the archive. */
+    /** Later sellers are in the history. */
     private final Desk desk = new Desk(Balances.ROWS_PER_PAGE);
 
     private long posted;

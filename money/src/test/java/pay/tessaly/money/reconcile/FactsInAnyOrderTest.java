@@ -199,7 +199,7 @@ class FactsInAnyOrderTest {
                 return false;
             }
             List<Movement> records = new ArrayList<>();
-            shop.archive().scan(0, item -> {
+            shop.history().scan(0, item -> {
                 Booked.forEachIn(item, booked -> records.add(booked.movement()));
                 return true;
             });
@@ -251,7 +251,7 @@ class FactsInAnyOrderTest {
         }
 
         private boolean isWin(String operation) {
-            return LateFact.read(LateFact.find(shop.archive(), operation, "c", FeatureLevel.LATEST)
+            return LateFact.read(LateFact.find(shop.history(), operation, "c", FeatureLevel.LATEST)
                                     .value())
                             .booked()
                             .movement()

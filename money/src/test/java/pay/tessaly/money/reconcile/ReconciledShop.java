@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Correction;
@@ -28,7 +28,7 @@ final class ReconciledShop {
     static final Split LEG = new Split(1000, 100, 80);
 
     private final Desk ledger = new Desk();
-    private final Desk archive = new Desk();
+    private final Desk history = new Desk();
     private FeatureLevel level;
     private Orchestrator shard;
     private Reconciliation reconciliation;
@@ -51,8 +51,8 @@ final class ReconciledShop {
     }
 
     private void start() {
-        shard = new Orchestrator(archive, 1);
-        reconciliation = new Reconciliation(1, archive, new CheckoutBooks(shard, () -> Effects.NONE));
+        shard = new Orchestrator(history, 1);
+        reconciliation = new Reconciliation(1, history, new CheckoutBooks(shard, () -> Effects.NONE));
         upgrade(level);
     }
 
@@ -153,7 +153,7 @@ final class ReconciledShop {
 
     /** @param meanwhile comes before each correction */
     void mend(Runnable meanwhile) {
-        ConversionCheck check = new ConversionCheck(archive, shard);
+        ConversionCheck check = new ConversionCheck(history, shard);
         boolean done = false;
         while (!done) {
             done = check.read(3);
@@ -173,8 +173,8 @@ final class ReconciledShop {
         return reconciliation;
     }
 
-    Archive archive() {
-        return archive;
+    ShardHistory history() {
+        return history;
     }
 
     List<String> breaks() {

@@ -36,12 +36,12 @@ class ParkedSagasTest {
         }
     }
 
-    private final Desk archive = new Desk();
+    private final Desk history = new Desk();
     private boolean keepsUrgentApart;
     private Sagas<Job> sagas = empty();
 
     private Sagas<Job> empty() {
-        Sagas<Job> made = new Sagas<>(archive, Stored.CHECKOUT, Job::read);
+        Sagas<Job> made = new Sagas<>(history, Stored.CHECKOUT, Job::read);
         made.startParking();
         if (keepsUrgentApart) {
             made.parked().keepUrgentApart();

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
@@ -48,7 +48,7 @@ public final class ReplicasAgree implements Scenario {
             Point point = new Point(shard, replica.applied().index());
             State state = new State(
                     replica.applied().term(),
-                    replica.archive().end(),
+                    replica.history().end(),
                     Arrays.hashCode(replica.machine().toBytes()));
             if (machine.inspect(shard) == null) {
                 // It met damage as it caught up.
@@ -89,16 +89,16 @@ public final class ReplicasAgree implements Scenario {
             }
             indexes.add(replica.applied().index());
             if (!machine.disk().isDamaged()) {
-                histories.add(checksum(replica.archive()));
+                histories.add(checksum(replica.history()));
             }
         }
         Violation.unless(indexes.size() > 1 || histories.size() <= 1, "the histories of shard %d differ", shard.id());
         return indexes.size() == 1;
     }
 
-    private static long checksum(Archive archive) {
+    private static long checksum(ShardHistory history) {
         CRC32C sum = new CRC32C();
-        boolean readable = archive.scan(0, item -> {
+        boolean readable = history.scan(0, item -> {
             sum.update(item.key().getBytes(UTF_8));
             sum.update(item.value().rest());
             return true;

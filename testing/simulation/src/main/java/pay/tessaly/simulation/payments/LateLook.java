@@ -2,7 +2,7 @@ package pay.tessaly.simulation.payments;
 
 import static java.util.Objects.requireNonNull;
 
-import pay.tessaly.base.Archive;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Machine;
@@ -67,8 +67,8 @@ public final class LateLook implements Scenario {
         if (time.chance(0.5)) {
             world.client().await("PUT", "/v1/cluster/nodes/" + leader.name() + "/drain", "");
         } else {
-            Archive.Item record = requireNonNull(
-                    requireNonNull(leader.inspect(SHARD)).archive().find("slow"));
+            ShardHistory.Item record = requireNonNull(
+                    requireNonNull(leader.inspect(SHARD)).history().find("slow"));
             if (leader.disk().damage("shards/" + SHARD + "/history", record.position() + 8, new byte[] {1, 2, 3})) {
                 time.count("damaged records", 1);
             }

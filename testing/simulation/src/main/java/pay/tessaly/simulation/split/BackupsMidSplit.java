@@ -94,7 +94,7 @@ public final class BackupsMidSplit implements Scenario {
                 .findFirst()
                 .orElseThrow();
         Set<String> keys = new HashSet<>();
-        requireNonNull(leader.inspect(shard)).archive().scan(0, item -> {
+        requireNonNull(leader.inspect(shard)).history().scan(0, item -> {
             if (item.position() < before && !item.key().isEmpty()) {
                 keys.add(item.key());
             }

@@ -54,7 +54,7 @@ public final class HistoryDamage implements Scenario {
         Inspection replica = world.anyMachine().inspect(shard);
         long from = listedUpTo.getOrDefault(shard, 0L);
         if (replica != null) {
-            replica.archive().scan(from, item -> {
+            replica.history().scan(from, item -> {
                 listedUpTo.put(shard, item.next());
                 return records.add(new Stored(shard, item.position(), (int) (item.next() - item.position())));
             });
@@ -67,7 +67,7 @@ public final class HistoryDamage implements Scenario {
         Inspection kept = spared.inspect(record.shard);
         byte[] intact = bytesOf(spared, record);
         if (kept == null
-                || kept.archive().end() <= record.position
+                || kept.history().end() <= record.position
                 || intact.length < record.length
                 || !spared.disk().damage(record.file(), record.position, intact)) {
             return;
@@ -113,7 +113,7 @@ public final class HistoryDamage implements Scenario {
             for (int shard : listedUpTo.keySet()) {
                 Inspection replica = machine.inspect(shard);
                 try {
-                    if (replica == null || !replica.archive().scan(0, _ -> true)) {
+                    if (replica == null || !replica.history().scan(0, _ -> true)) {
                         return machine + " hasn't loaded shard " + shard;
                     }
                 } catch (CorruptException damage) {

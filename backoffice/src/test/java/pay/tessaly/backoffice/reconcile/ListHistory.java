@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.ShardHistory;
 
-/** An archive in memory, whose positions count its records from 1. */
-public final class ListArchive implements Archive {
+/** A history in memory, whose positions count its records from 1. */
+public final class ListHistory implements ShardHistory {
     private record Kept(int kind, String key, byte[] bytes) {}
 
     private final List<Kept> records = new ArrayList<>();

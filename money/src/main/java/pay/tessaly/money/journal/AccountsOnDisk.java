@@ -5,18 +5,18 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Archive;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 
 /**
  * The sellers' accounts that a shard has no room for in memory. Each posting appends the account's new totals to the
- * archive, whose index finds the latest, so they add nothing to the heap or to an image. Their names are kept in pages,
+ * history, whose index finds the latest, so they add nothing to the heap or to an image. Their names are kept in pages,
  * by row, for payout runs to go through.
  */
-final class ArchivedAccounts implements Encodable {
+final class AccountsOnDisk implements Encodable {
     record Name(String seller, String currency) implements Encodable {
         String key() {
             return "!a:" + currency + ':' + seller;
@@ -38,7 +38,7 @@ final class ArchivedAccounts implements Encodable {
         }
     }
 
-    private final Archive archive;
+    private final ShardHistory history;
 
     /** The names on the last page, until it is full. */
     private final List<Name> lastPage = new ArrayList<>();
@@ -47,8 +47,8 @@ final class ArchivedAccounts implements Encodable {
     private int cachedPage = -1;
     private List<Name> cachedNames = List.of();
 
-    ArchivedAccounts(Archive archive) {
-        this.archive = archive;
+    AccountsOnDisk(ShardHistory history) {
+        this.history = history;
     }
 
     int size() {
@@ -57,7 +57,7 @@ final class ArchivedAccounts implements Encodable {
 
     @Nullable
     SellerAccounts find(String seller, String currency) {
-        Archive.Item item = size == 0 ? null : archive.find(new Name(seller, currency).key());
+        ShardHistory.Item item = size == 0 ? null : history.find(new Name(seller, currency).key());
         return item == null ? null : SellerAccounts.empty(seller, currency).load(item.value());
     }
 
@@ -66,7 +66,7 @@ final class ArchivedAccounts implements Encodable {
         int page = row / Balances.ROWS_PER_PAGE;
         boolean isLast = page == rows / Balances.ROWS_PER_PAGE;
         if (!isLast && page != cachedPage) {
-            cachedNames = requireNonNull(archive.find(pageKey(page))).value().list(Name::read);
+            cachedNames = requireNonNull(history.find(pageKey(page))).value().list(Name::read);
             cachedPage = page;
         }
         Name name = (isLast ? lastPage : cachedNames).get(row % Balances.ROWS_PER_PAGE);
@@ -87,7 +87,7 @@ final class ArchivedAccounts implements Encodable {
     void adopt(int page, List<SellerAccounts> all) {
         size += all.size();
         all.forEach(this::save);
-        List<Name> names = all.stream().map(ArchivedAccounts::nameOf).toList();
+        List<Name> names = all.stream().map(AccountsOnDisk::nameOf).toList();
         if (names.size() == Balances.ROWS_PER_PAGE) {
             savePage(page, names);
         } else {
@@ -96,11 +96,11 @@ final class ArchivedAccounts implements Encodable {
     }
 
     void save(SellerAccounts accounts) {
-        archive.append(Stored.SELLER_ACCOUNTS, nameOf(accounts).key(), accounts::writeNumbers);
+        history.append(Stored.SELLER_ACCOUNTS, nameOf(accounts).key(), accounts::writeNumbers);
     }
 
     private void savePage(int page, List<Name> names) {
-        archive.append(Stored.ACCOUNT_NAMES, pageKey(page), out -> out.list(names, Name::write));
+        history.append(Stored.ACCOUNT_NAMES, pageKey(page), out -> out.list(names, Name::write));
     }
 
     private static Name nameOf(SellerAccounts accounts) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A shard's history: records that are only ever appended, at positions that are the same on every replica. A state
  * machine puts here whatever it needn't keep in memory.
  */
-public interface Archive {
+public interface ShardHistory {
     /** For a record that is only found by its position. */
     String NO_KEY = "";
 
@@ -20,11 +20,11 @@ public interface Archive {
     @Nullable
     Item find(String key);
 
-    /** The record at a position that this archive gave out. */
+    /** The record at a position that this history gave out. */
     Item read(long position);
 
     /**
-     * Visits records in order, until the visitor returns false or the archive ends.
+     * Visits records in order, until the visitor returns false or the history ends.
      *
      * @param from a position that may have come from a client
      * @return false if no record starts at {@code from} and it isn't the end

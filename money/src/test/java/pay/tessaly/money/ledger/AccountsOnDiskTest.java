@@ -20,7 +20,7 @@ import pay.tessaly.money.journal.SellerAccounts;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Stored;
 
-class ArchivedAccountsTest {
+class AccountsOnDiskTest {
     private static final int IN_MEMORY = 512;
 
     private final Desk desk = new Desk(IN_MEMORY);
