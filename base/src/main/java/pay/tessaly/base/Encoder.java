@@ -129,8 +129,22 @@ public final class Encoder {
     }
 
     public Encoder clear() {
-        size = 0;
+        return cutTo(0);
+    }
+
+    Encoder cutTo(int newSize) {
+        size = newSize;
         return this;
+    }
+
+    /** Makes all from this offset on into what {@link #bytes} would have written. */
+    Encoder insertLength(int offset) {
+        int length = size - offset;
+        int lengthBytes = number(length).size - offset - length;
+        reserve(MAX_NUMBER_BYTES);
+        System.arraycopy(buffer, offset, buffer, offset + lengthBytes, length);
+        int end = size;
+        return cutTo(offset).number(length).cutTo(end);
     }
 
     public byte[] toBytes() {
