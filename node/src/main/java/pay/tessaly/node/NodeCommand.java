@@ -20,12 +20,14 @@ import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.io.Archives;
 import pay.tessaly.cluster.io.Fatal;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.io.NettyLoop;
 import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.cluster.io.Workers;
+import pay.tessaly.cluster.objects.ArchiveKey;
 import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.engine.gateway.HttpGateway;
@@ -99,7 +101,8 @@ public final class NodeCommand implements Callable<Integer> {
                 network,
                 new FileDisk(options.data),
                 Workers.prompt("log"),
-                () -> Workers.yielding("shard"));
+                () -> Workers.yielding("shard"),
+                new Archives(ArchiveKey.fromEnvironment(NodeOptions::secret)));
         Server server = new Server(
                 config,
                 host,

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.host;
 
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -10,9 +11,17 @@ import java.util.function.Supplier;
  * @param loops one for each core
  * @param logWriter runs tasks one at a time, and may block
  * @param workers makes further executors of that kind
+ * @param archives gives the store at an address, without I/O, or throws {@link IllegalArgumentException} if it is none.
+ *     That store compresses and encrypts its objects.
  */
-public record Host(List<Loop> loops, Network network, Disk disk, Executor logWriter, Supplier<Executor> workers) {
+public record Host(
+        List<Loop> loops,
+        Network network,
+        Disk disk,
+        Executor logWriter,
+        Supplier<Executor> workers,
+        Function<String, ObjectStore> archives) {
     public Host withLogWriter(Executor other) {
-        return new Host(loops, network, disk, other, workers);
+        return new Host(loops, network, disk, other, workers, archives);
     }
 }

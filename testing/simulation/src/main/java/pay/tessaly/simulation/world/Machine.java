@@ -131,7 +131,12 @@ public final class Machine {
                         world.machineAt(address).ifPresent(to -> world.wires().send(this, to, packet)),
                 disk,
                 logWriter,
-                () -> started.newStrand(true));
+                () -> started.newStrand(true),
+                _ -> world.store().open(name(), task -> {
+                    if (!started.isDead()) {
+                        task.run();
+                    }
+                }));
         started.run(() -> {
             LossConsent consent = new LossConsent(name());
             server = new Server(

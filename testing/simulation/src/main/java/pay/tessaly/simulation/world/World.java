@@ -33,6 +33,7 @@ public final class World {
     private final Shape shape;
     private final Wires wires;
     private final CardGateway gateway;
+    private final MemoryStore store;
     private final Client client;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byName = new HashMap<>();
@@ -52,6 +53,7 @@ public final class World {
         this.shape = shape;
         wires = new Wires(time);
         gateway = new CardGateway(this);
+        store = new MemoryStore(time);
         client = new Client(this);
     }
 
@@ -209,6 +211,10 @@ public final class World {
 
     public CardGateway gateway() {
         return gateway;
+    }
+
+    public MemoryStore store() {
+        return store;
     }
 
     public Client client() {

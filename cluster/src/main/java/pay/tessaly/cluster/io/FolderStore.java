@@ -1,0 +1,200 @@
+package pay.tessaly.cluster.io;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.host.StoreException;
+
+/**
+ * Objects as files, in a folder that several processes or machines may share. Each is written and synced under a hidden
+ * name, and then renamed or linked. The folder itself is never made here: if it is missing, its volume may be, and that
+ * must not read as "no such object".
+ */
+public final class FolderStore implements ObjectStore {
+    private static final int THREADS = 16;
+    private static final long IDLE_S = 60;
+
+    /** On a volume that hangs, further calls fail at once, so that they hold no memory. */
+    private static final int MAX_WAITING_CALLS = 256;
+
+    /** The JDK copies through a native buffer of the transfer's size, and keeps that buffer for the thread. */
+    private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+    private interface Io<T> {
+        T run() throws IOException;
+    }
+
+    private final Path root;
+    private final Set<Path> durableFolders = ConcurrentHashMap.newKeySet();
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            IDLE_S,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_WAITING_CALLS),
+            Thread.ofPlatform().name("archive").daemon().factory());
+
+    public FolderStore(Path folder) {
+        root = folder.toAbsolutePath().normalize();
+        durableFolders.add(root);
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String name, byte[] content) {
+        return call("write", name, () -> publish(root.resolve(name), content, true))
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putIfAbsent(String name, byte[] content) {
+        return call("write", name, () -> publish(root.resolve(name), content, false));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String name) {
+        return call("read", name, () -> {
+            try (FileChannel file = FileChannel.open(root.resolve(name))) {
+                ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.size()));
+                while (content.position() < content.capacity()) {
+                    if (file.read(nextPart(content)) < 0) {
+                        throw new IOException("it shrank while it was read");
+                    }
+                }
+                return Optional.of(content.array());
+            } catch (NoSuchFileException _) {
+                requireRoot();
+                return Optional.empty();
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<String>> list(String folder) {
+        return call("list", folder, () -> {
+            try (Stream<Path> children = Files.list(root.resolve(folder))) {
+                return children.map(child -> String.valueOf(child.getFileName()))
+                        .filter(child -> !child.startsWith("."))
+                        .sorted()
+                        .toList();
+            } catch (NoSuchFileException _) {
+                requireRoot();
+                return List.of();
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(String name) {
+        return call("delete", name, () -> {
+                    requireRoot();
+                    return Files.deleteIfExists(root.resolve(name));
+                })
+                .thenAccept(_ -> {});
+    }
+
+    private boolean publish(Path path, byte[] content, boolean replaces) throws IOException {
+        Path folder = requireNonNull(path.getParent());
+        makeDurable(folder);
+        Path draft = folder.resolve("." + UUID.randomUUID());
+        boolean written = true;
+        try {
+            write(draft, content);
+            if (replaces) {
+                Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            } else {
+                Files.createLink(path, draft);
+            }
+        } catch (FileAlreadyExistsException _) {
+            written = false;
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        // Also for a name that was taken: its writer may have died before this step.
+        sync(folder);
+        return written;
+    }
+
+    private static void write(Path path, byte[] content) throws IOException {
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            ByteBuffer rest = ByteBuffer.wrap(content);
+            while (rest.position() < content.length) {
+                file.write(nextPart(rest));
+            }
+            file.force(false);
+        }
+    }
+
+    private static ByteBuffer nextPart(ByteBuffer buffer) {
+        return buffer.limit(buffer.position() + Math.min(buffer.capacity() - buffer.position(), MAX_TRANSFER_BYTES));
+    }
+
+    private void makeDurable(Path folder) throws IOException {
+        if (!durableFolders.contains(folder)) {
+            Path parent = requireNonNull(folder.getParent());
+            makeDurable(parent);
+            try {
+                Files.createDirectory(folder);
+            } catch (FileAlreadyExistsException _) {
+                // Whoever made it may not have synced it yet.
+            }
+            sync(parent);
+            durableFolders.add(folder);
+        }
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder)) {
+            channel.force(true);
+        }
+    }
+
+    private void requireRoot() throws IOException {
+        if (!Files.isDirectory(root)) {
+            throw new NoSuchFileException(root.toString());
+        }
+    }
+
+    private <T> CompletableFuture<T> call(String verb, String name, Io<T> io) {
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        try {
+            threads.execute(() -> Fatal.runOrHalt(() -> {
+                try {
+                    outcome.complete(io.run());
+                } catch (IOException | UncheckedIOException failure) {
+                    String why = Files.isDirectory(root) ? failure.toString() : "there is no folder " + root;
+                    outcome.completeExceptionally(unavailable(verb, name, why));
+                }
+            }));
+        } catch (RejectedExecutionException _) {
+            outcome.completeExceptionally(unavailable(verb, name, MAX_WAITING_CALLS + " calls wait for the volume"));
+        }
+        return outcome;
+    }
+
+    private StoreException unavailable(String verb, String name, String why) {
+        return new StoreException(
+                StoreException.Kind.UNAVAILABLE, "can't " + verb + ' ' + root.resolve(name) + ": " + why);
+    }
+}

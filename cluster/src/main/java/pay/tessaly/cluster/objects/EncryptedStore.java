@@ -1,0 +1,51 @@
+package pay.tessaly.cluster.objects;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import pay.tessaly.cluster.host.ObjectStore;
+
+/** Compresses and encrypts what is written to another store, and checks what is read from it. Names stay in the clear. */
+public final class EncryptedStore implements ObjectStore {
+    private final ObjectStore store;
+    private final ArchiveKey key;
+    private final Executor workers;
+
+    /** @param workers do the computing. With several threads, a small object needn't wait for a large one. */
+    public EncryptedStore(ObjectStore store, ArchiveKey key, Executor workers) {
+        this.store = store;
+        this.key = key;
+        this.workers = workers;
+    }
+
+    @Override
+    public CompletableFuture<Void> put(String name, byte[] content) {
+        return wrap(name, content).thenCompose(stored -> store.put(name, stored));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putIfAbsent(String name, byte[] content) {
+        return wrap(name, content).thenCompose(stored -> store.putIfAbsent(name, stored));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String name) {
+        return store.get(name)
+                .thenApplyAsync(found -> found.map(stored -> Envelope.unwrap(key, name, stored)), workers);
+    }
+
+    @Override
+    public CompletableFuture<List<String>> list(String folder) {
+        return store.list(folder);
+    }
+
+    @Override
+    public CompletableFuture<Void> delete(String name) {
+        return store.delete(name);
+    }
+
+    private CompletableFuture<byte[]> wrap(String name, byte[] content) {
+        return CompletableFuture.supplyAsync(() -> Envelope.wrap(key, name, content), workers);
+    }
+}

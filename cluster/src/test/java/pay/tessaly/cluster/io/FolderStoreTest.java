@@ -1,0 +1,59 @@
+package pay.tessaly.cluster.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.host.StoreException;
+
+class FolderStoreTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void writesListsAndDeletes() throws IOException {
+        ObjectStore store = new FolderStore(folder);
+        store.put("log/b/1", new byte[] {1}).join();
+        store.put("log/a", new byte[] {2}).join();
+        store.put("log/a", new byte[] {3}).join();
+        Files.createFile(folder.resolve("log/.the-draft-of-a-killed-node"));
+        assertThat(store.list("").join()).containsExactly("log");
+        assertThat(store.list("log").join()).containsExactly("a", "b");
+        assertThat(store.list("base").join()).isEmpty();
+        assertThat(store.get("log/a").join().orElseThrow()).containsExactly(3);
+        store.delete("log/a").join();
+        store.delete("log/a").join();
+        assertThat(store.get("log/a").join()).isEmpty();
+    }
+
+    @Test
+    void oneOfManyRacersGetsAName() {
+        List<CompletableFuture<Boolean>> racers = IntStream.range(0, 16)
+                .mapToObj(racer -> new FolderStore(folder).putIfAbsent("a/sealed", new byte[] {(byte) racer}))
+                .toList();
+        List<Boolean> won = racers.stream().map(CompletableFuture::join).toList();
+        assertThat(won).containsOnlyOnce(true);
+        assertThat(new FolderStore(folder).get("a/sealed").join().orElseThrow()).containsExactly(won.indexOf(true));
+        assertThat(folder.resolve("a").toFile().list()).containsExactly("sealed");
+    }
+
+    @Test
+    void aMissingFolderIsAnOutageAndNoEmptyStore() {
+        ObjectStore store = new FolderStore(folder.resolve("unmounted"));
+        for (CompletableFuture<?> call :
+                List.of(store.get("sealed"), store.list("log"), store.put("log/1", new byte[1]), store.delete("a"))) {
+            assertThatThrownBy(call::join)
+                    .hasCauseInstanceOf(StoreException.class)
+                    .hasMessageContaining("there is no folder");
+        }
+        assertThat(folder).isEmptyDirectory();
+    }
+}

@@ -1,0 +1,129 @@
+package pay.tessaly.simulation.world;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.host.StoreException;
+import pay.tessaly.cluster.objects.ArchiveKey;
+import pay.tessaly.cluster.objects.EncryptedStore;
+
+/** A bucket. Calls take a while and overtake each other, and one that has left takes effect even if its sender dies. */
+public final class MemoryStore {
+    public static final String URL = "/archive";
+    public static final ArchiveKey KEY = new ArchiveKey("the simulation's archive key", ArchiveKey.VARIABLE);
+
+    private static final long MAX_STRAGGLE_MS = 20_000;
+
+    private final Timeline time;
+    private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private Predicate<String> unreachableFrom = _ -> false;
+    private long leastUs = 500;
+    private long mostUs = 5_000;
+    private double faultShare;
+
+    public MemoryStore(Timeline time) {
+        this.time = time;
+    }
+
+    /** As stored, and so encrypted. A test may change them. */
+    public NavigableMap<String, byte[]> objects() {
+        return objects;
+    }
+
+    /** From now on a call takes about this long, of any order of magnitude between the two. */
+    public void delay(long leastMs, long mostMs) {
+        leastUs = leastMs * 1000;
+        mostUs = mostMs * 1000;
+    }
+
+    /** From now on this share of the calls fail or go unanswered. Some of those take effect, and some very late. */
+    public void fail(double share) {
+        faultShare = share;
+    }
+
+    /** The calls of these clients fail or go unanswered, with no effect. Returns what ends that. */
+    public Runnable cutOff(Predicate<String> clients) {
+        unreachableFrom = clients;
+        return () -> unreachableFrom = _ -> false;
+    }
+
+    /** The store as the product sees it: under the key, with the computing done on this executor. */
+    public ObjectStore open(String client, Executor worker) {
+        return new EncryptedStore(plain(client), KEY, worker);
+    }
+
+    public ObjectStore plain(String client) {
+        return new ObjectStore() {
+            @Override
+            public CompletableFuture<Void> put(String name, byte[] content) {
+                return call(client, "puts", () -> objects.put(name, content) == null)
+                        .thenAccept(_ -> {});
+            }
+
+            @Override
+            public CompletableFuture<Boolean> putIfAbsent(String name, byte[] content) {
+                return call(client, "puts", () -> objects.putIfAbsent(name, content) == null);
+            }
+
+            @Override
+            public CompletableFuture<Optional<byte[]>> get(String name) {
+                return call(client, "gets", () -> Optional.ofNullable(objects.get(name)));
+            }
+
+            @Override
+            public CompletableFuture<List<String>> list(String folder) {
+                return call(client, "listings", () -> namesIn(folder.isEmpty() ? "" : folder + '/'));
+            }
+
+            @Override
+            public CompletableFuture<Void> delete(String name) {
+                return call(client, "deletions", () -> objects.remove(name) == null)
+                        .thenAccept(_ -> {});
+            }
+        };
+    }
+
+    private List<String> namesIn(String prefix) {
+        return objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+                .map(name -> name.substring(prefix.length()).split("/", 2)[0])
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private <T> CompletableFuture<T> call(String client, String kind, Supplier<T> effect) {
+        time.count("store " + kind, 1);
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        boolean cutOff = unreachableFrom.test(client);
+        if (!cutOff && !time.chance(faultShare)) {
+            time.afterUs(oneWayUs(), () -> {
+                T result = effect.get();
+                time.afterUs(oneWayUs(), () -> answer.complete(result));
+            });
+            return answer;
+        }
+        time.count("store faults", 1);
+        if (!cutOff && time.chance(0.5)) {
+            time.afterMs(time.between(1, MAX_STRAGGLE_MS), () -> {
+                var _ = effect.get();
+            });
+        }
+        if (time.chance(0.7)) {
+            time.afterUs(
+                    2 * oneWayUs(),
+                    () -> answer.completeExceptionally(
+                            new StoreException(StoreException.Kind.UNAVAILABLE, "the store answered 503")));
+        }
+        return answer;
+    }
+
+    private long oneWayUs() {
+        return time.between(leastUs, mostUs) / 2;
+    }
+}
