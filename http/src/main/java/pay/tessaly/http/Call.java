@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Call extends Http2Stream {
     final long deadlineNs;
+    boolean isHead;
     int status;
     Headers headers = Headers.NONE;
     private final Executor guard;

@@ -15,8 +15,16 @@ import java.util.function.BiConsumer;
 
 /** Gathers one message's fields and compresses them. Only fields whose values repeat enter HPACK's table. */
 final class HeaderBlock implements BiConsumer<String, String> {
-    private static final Set<String> REPEATING =
-            Set.of(":method", ":scheme", ":authority", ":status", "authorization", "content-type", "retry-after");
+    private static final Set<String> REPEATING = Set.of(
+            ":method",
+            ":scheme",
+            ":authority",
+            ":status",
+            "authorization",
+            "content-type",
+            "retry-after",
+            "user-agent",
+            "date");
     private static final int CACHED_NAMES_MAX = 64;
 
     private final DefaultHttp2HeadersEncoder encoder =
@@ -24,6 +32,7 @@ final class HeaderBlock implements BiConsumer<String, String> {
     private final Map<String, Field> byName = new HashMap<>();
     private final List<AsciiString> repeatingNames = new ArrayList<>();
     private final List<AsciiString> fields = new ArrayList<>();
+    private long newTableBytes = -1;
 
     /** A name and its latest value, which the next message is likely to have too. */
     private static final class Field {
@@ -50,12 +59,19 @@ final class HeaderBlock implements BiConsumer<String, String> {
         fields.add(field.value);
     }
 
-    void resizeTable(long bytes) throws Http2Exception {
-        encoder.maxHeaderTableSize(bytes);
+    void resizeTable(long bytes) {
+        newTableBytes = bytes;
     }
 
     void writeTo(ByteBuf output) {
         try {
+            if (newTableBytes >= 0) {
+                // The peer may have named smaller sizes on the way, and must see the table shrink as far: RFC 7541,
+                // 4.2.
+                encoder.maxHeaderTableSize(0);
+                encoder.maxHeaderTableSize(newTableBytes);
+                newTableBytes = -1;
+            }
             encoder.encodeHeaders(0, ReadOnlyHttp2Headers.trailers(false, fields.toArray(new AsciiString[0])), output);
         } catch (Http2Exception e) {
             throw new IllegalStateException("Can't encode headers", e);

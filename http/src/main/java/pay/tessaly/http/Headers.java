@@ -14,7 +14,7 @@ public interface Headers {
 
     void forEach(BiConsumer<String, String> nameAndValue);
 
-    /** The transport adds {@code host} and {@code content-length} where they are needed. */
+    /** The transport adds {@code host}, {@code user-agent}, {@code date} and {@code content-length} where they are needed. */
     static Headers of(String... namesAndValues) {
         return new ListedHeaders(namesAndValues);
     }

@@ -97,6 +97,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
         request.headers().forEach(message.headers()::add);
         message.headers()
                 .set(HttpHeaderNames.HOST, origin.authority())
+                .set(HttpHeaderNames.USER_AGENT, HttpClient.USER_AGENT)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
         return message;
     }

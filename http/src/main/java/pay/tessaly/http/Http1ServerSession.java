@@ -18,12 +18,16 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.ArrayDeque;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP/1.1. Pipelined requests are handled one at a time, so each sees the effects of those before it. */
 final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> implements ServerConnection.Session {
     /** Reading stops here. */
     private static final int PIPELINED_MAX = 16;
+
+    /** What a target in absolute form has before its path. */
+    private static final Pattern ORIGIN = Pattern.compile("^(?i:https?)://[^/?]*/?");
 
     private final ServerConnection connection;
     private final Channel channel;
@@ -37,6 +41,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
 
     private final class Exchange implements Responder {
         final HttpRequest head;
+        final String target;
         final long begunAtMs = connection.markActive();
         final BodyBuffer body = new BodyBuffer();
         long bufferedBytes;
@@ -50,6 +55,9 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
 
         Exchange(HttpRequest head) {
             this.head = head;
+            this.target = head.uri().startsWith("/")
+                    ? head.uri()
+                    : ORIGIN.matcher(head.uri()).replaceFirst("/");
             this.keepAlive = HttpUtil.isKeepAlive(head);
             this.awaitsContinue = HttpUtil.is100ContinueExpected(head);
         }
@@ -115,8 +123,11 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
             exchange.hold(ServerLimits.REQUEST_OVERHEAD_BYTES
                     + head.uri().length()
                     + HeaderSize.of(head.headers()::iteratorCharSequence));
-            int limit = connection.bodyLimit(head.uri());
-            if (HttpUtil.getContentLength(head, 0L) > limit) {
+            int limit = connection.bodyLimit(exchange.target);
+            if (!namesOneHost(head)) {
+                exchange.answer = Refusals.NOT_ONE_HOST;
+                exchange.keepAlive = false;
+            } else if (HttpUtil.getContentLength(head, 0L) > limit) {
                 exchange.answer = Refusals.bodyTooLarge(limit);
                 // A client that waits for 100 may or may not send the body now, so the next request can't be found.
                 exchange.keepAlive &= !exchange.awaitsContinue;
@@ -125,12 +136,18 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
         return exchange;
     }
 
+    /** RFC 9112, 3.2. Health checks often speak HTTP/1.0, which needs none. */
+    private static boolean namesOneHost(HttpRequest head) {
+        int hosts = head.headers().getAll(HttpHeaderNames.HOST).size();
+        return hosts == 1 || (hosts == 0 && head.protocolVersion().equals(HttpVersion.HTTP_1_0));
+    }
+
     /** A refused body is read and dropped: closing with unread input would reset the connection and lose the answer. */
     private void append(Exchange exchange, HttpContent content) {
         int added = content.content().readableBytes();
         exchange.awaitsContinue = false;
         if (exchange.answer == null && added > 0) {
-            int limit = connection.bodyLimit(exchange.head.uri());
+            int limit = connection.bodyLimit(exchange.target);
             if (exchange.body.length() + added > limit) {
                 exchange.answer = Refusals.bodyTooLarge(limit);
             } else {
@@ -201,7 +218,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
             first.dispatched = true;
             HttpRequest head = first.head;
             var headers = new Http1HeadersView(head.headers());
-            connection.dispatch(new Request(head.method().name(), head.uri(), headers, first.body.take()), first);
+            connection.dispatch(new Request(head.method().name(), first.target, headers, first.body.take()), first);
         } else if (first.awaitsContinue) {
             first.awaitsContinue = false;
             var proceed = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
@@ -218,6 +235,7 @@ final class Http1ServerSession extends SimpleChannelInboundHandler<HttpObject> i
         var message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(body));
         answer.headers().forEach(message.headers()::add);
+        message.headers().set(HttpHeaderNames.DATE, connection.date());
         message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, answer.body().length);
         HttpUtil.setKeepAlive(message.headers(), HttpVersion.HTTP_1_1, exchange.keepAlive);
         if (exchange.keepAlive && exchange.head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {

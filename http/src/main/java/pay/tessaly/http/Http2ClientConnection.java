@@ -73,6 +73,12 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         headerBlock.accept(":scheme", origin.scheme());
         headerBlock.accept(":authority", origin.authority());
         headerBlock.accept(":path", origin.resolve(request.target()));
+        headerBlock.accept("user-agent", HttpClient.USER_AGENT);
+        call.isHead = request.method().equals("HEAD");
+        // Without a length, a proxy passes the body on in chunks, which simple servers can't read.
+        if (request.body().length > 0 || !(call.isHead || request.method().equals("GET"))) {
+            headerBlock.accept("content-length", Integer.toString(request.body().length));
+        }
         request.headers().forEach(headerBlock);
         writer.flushWithin(HttpClient.UNWRITTEN_MS_MAX);
         send(call, request.body());
@@ -103,25 +109,28 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         }
         // Informational answers come before the real one, and trailers after it.
         if (call.status < 200) {
-            call.status = parseStatus(headers);
+            call.status = parseStatus(streamId, headers);
             call.headers = new Http2HeadersView(headers);
+            if (call.status >= 200 && call.status != 204 && call.status != 304 && !call.isHead) {
+                call.expectBody(headers);
+            }
         }
         if (endStream) {
             complete(call);
         }
     }
 
-    private static int parseStatus(Http2Headers headers) throws Http2Exception {
+    private static int parseStatus(int streamId, Http2Headers headers) throws Http2Exception {
         try {
             return headers.status() instanceof AsciiString status ? status.parseInt() : 0;
         } catch (NumberFormatException e) {
-            throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, e, "The status is not a number");
+            throw Http2Exception.streamError(streamId, Http2Error.PROTOCOL_ERROR, e, "The status is not a number");
         }
     }
 
     @Override
     void onData(Call call, ByteBuf data, boolean endStream) {
-        if (call.incoming().length() + data.readableBytes() > RESPONSE_BYTES_MAX) {
+        if (call.status < 200 || call.incoming().length() + data.readableBytes() > RESPONSE_BYTES_MAX) {
             cancel(call);
             return;
         }
@@ -136,8 +145,16 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
             writer.reset(call.id, Http2Error.CANCEL);
         }
         remove(call);
-        call.finish(
-                call.status < 200 ? Response.NO_ANSWER : new Response(call.status, call.headers, call.takeIncoming()));
+        boolean isWhole = call.status >= 200 && call.hasDeclaredLength();
+        call.finish(isWhole ? new Response(call.status, call.headers, call.takeIncoming()) : Response.NO_ANSWER);
+    }
+
+    @Override
+    void onMalformed(int streamId) {
+        Call call = streams.get(streamId);
+        if (call != null) {
+            fail(call, Response.NO_ANSWER);
+        }
     }
 
     private void cancel(Call call) {

@@ -11,13 +11,16 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP/2. */
 final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange> implements ServerConnection.Session {
+    /** How long a stop waits for the answer to its ping. */
+    private static final long LAST_REQUESTS_MS = 1000;
+
     private final ServerConnection connection;
     private int unfinishedRequests;
     private boolean draining;
@@ -42,6 +45,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
             this.bodiless = HttpMethod.HEAD.asciiName().contentEquals(headers.method());
             this.target = Objects.toString(headers.path(), "");
             this.headers = headers;
+            expectBody(headers);
         }
 
         void hold(long bytes) {
@@ -70,6 +74,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
             headerBlock.accept(
                     ":status",
                     HttpResponseStatus.valueOf(response.status()).codeAsText().toString());
+            headerBlock.accept("date", connection.date());
             response.headers().forEach(headerBlock);
             send(this, bodiless ? BodyBuffer.EMPTY : response.body());
             if (unsentBytes() > 0) {
@@ -111,7 +116,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         exchange.hold(ServerLimits.REQUEST_OVERHEAD_BYTES + headerBytes);
         if (headerBytes > ServerLimits.HEADER_BYTES_MAX) {
             exchange.accept(Refusals.HEADERS_TOO_LARGE);
-        } else if (headers.method() == null || exchange.target.isEmpty()) {
+        } else if (headers.method() == null || headers.scheme() == null || exchange.target.isEmpty()) {
             exchange.accept(Refusals.MALFORMED);
         } else if (!endStream && headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
             headerBlock.accept(":status", "100");
@@ -153,9 +158,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
             return;
         }
         exchange.headers = null;
+        boolean isWhole = exchange.hasDeclaredLength();
         byte[] body = exchange.takeIncoming();
-        CharSequence declared = headers.get(HttpHeaderNames.CONTENT_LENGTH);
-        if (declared != null && !AsciiString.contentEquals(declared, Integer.toString(body.length))) {
+        if (!isWhole) {
             exchange.accept(Refusals.MALFORMED);
         } else {
             var request =
@@ -174,6 +179,16 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
     @Override
     public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+        endIfOpen(streamId);
+    }
+
+    @Override
+    void onMalformed(int streamId) {
+        lastPeerStreamId = Math.max(lastPeerStreamId, streamId);
+        endIfOpen(streamId);
+    }
+
+    private void endIfOpen(int streamId) {
         Exchange exchange = streams.get(streamId);
         if (exchange != null) {
             end(exchange);
@@ -202,11 +217,27 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         closeIfDrained();
     }
 
+    /** Requests that are on their way are still taken, until a ping shows that the client has heard: RFC 9113, 6.8. */
     @Override
     public void drain() {
-        draining = true;
-        writer.goAway(lastPeerStreamId, Http2Error.NO_ERROR);
-        closeIfDrained();
+        writer.goAway(Integer.MAX_VALUE, Http2Error.NO_ERROR);
+        writer.ping(false, 0);
+        channel.eventLoop().schedule(this::takeNoMore, LAST_REQUESTS_MS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void onPingAckRead(ChannelHandlerContext context, long payload) {
+        takeNoMore();
+    }
+
+    @Override
+    public void takeNoMore() {
+        if (!draining && channel.isOpen()) {
+            draining = true;
+            writer.goAway(lastPeerStreamId, Http2Error.NO_ERROR);
+            writer.flush();
+            closeIfDrained();
+        }
     }
 
     private void closeIfDrained() {
@@ -219,6 +250,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     @Override
     void onInputClosed() {
         connection.drain();
+        takeNoMore();
     }
 
     /** A client that doesn't read its answers isn't read from. */

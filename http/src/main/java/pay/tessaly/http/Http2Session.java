@@ -54,6 +54,9 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
 
     abstract void onData(S stream, ByteBuf data, boolean endStream);
 
+    /** The stream has been reset for breaking the protocol. The connection goes on. */
+    abstract void onMalformed(int streamId);
+
     /** The last byte of the stream's outgoing body has been written. */
     abstract void onBodySent(S stream);
 
@@ -192,8 +195,10 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
             try {
                 frames.readFrame(context, input, Http2Session.this);
+            } catch (Http2Exception.StreamException e) {
+                writer.reset(e.streamId(), e.error());
+                onMalformed(e.streamId());
             } catch (Http2Exception e) {
-                // RFC 9113 lets a stream's error end the connection. Only a broken peer causes one.
                 input.skipBytes(input.readableBytes());
                 writer.goAway(lastPeerStreamId, e.error());
                 writer.flush();

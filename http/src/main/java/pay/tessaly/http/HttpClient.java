@@ -27,6 +27,9 @@ public final class HttpClient implements AutoCloseable {
     /** A request that has found no connection by then fails unsent, so that none leaves long after it was decided. */
     public static final long UNWRITTEN_MS_MAX = 1000;
 
+    /** Common firewalls drop a request that names no program. */
+    static final String USER_AGENT = "Tessaly-Pay";
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpClient.class);
     private static final int WAITING_MAX = 131_072;
     private static final long SWEEP_MS = 50;

@@ -7,6 +7,7 @@ final class Refusals {
     private static final Headers PROBLEM = Headers.of("content-type", "application/problem+json");
 
     static final Response MALFORMED = problem(400, "malformed_request", "The request is not valid HTTP");
+    static final Response NOT_ONE_HOST = problem(400, "malformed_request", "The request needs exactly one Host header");
     static final Response HEADERS_TOO_LARGE = problem(
             431, "headers_too_large", "The target and headers are over " + ServerLimits.HEADER_BYTES_MAX + " bytes");
     static final Response HANDLER_FAILED = problem(500, "internal_error", "The server failed; its log has the cause");

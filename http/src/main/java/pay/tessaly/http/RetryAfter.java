@@ -1,10 +1,7 @@
 package pay.tessaly.http;
 
-import io.netty.handler.codec.DateFormatter;
 import java.math.BigInteger;
-import java.util.Date;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a {@code Retry-After} in either of its forms: seconds, or a date. */
 public final class RetryAfter {
@@ -19,13 +16,7 @@ public final class RetryAfter {
         if (value != null && SECONDS.matcher(value).matches()) {
             return new BigInteger(value).min(SECONDS_MAX).longValue() * 1000;
         }
-        long nowMs = timeMs(headers.get("date"), wallMs);
-        return Math.max(0, timeMs(value, nowMs) - nowMs);
-    }
-
-    @SuppressWarnings("JavaUtilDate")
-    private static long timeMs(@Nullable String text, long otherwiseMs) {
-        Date date = text == null ? null : DateFormatter.parseHttpDate(text);
-        return date == null ? otherwiseMs : date.getTime();
+        long nowMs = HttpDates.parse(headers.get("date"), wallMs);
+        return Math.max(0, HttpDates.parse(value, nowMs) - nowMs);
     }
 }

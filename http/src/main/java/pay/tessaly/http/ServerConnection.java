@@ -18,6 +18,9 @@ final class ServerConnection {
 
         /** No further request will come, or be taken. It closes the connection once it has answered the rest. */
         void drain();
+
+        /** Tells the client which of its requests were taken, if the protocol has a way. */
+        default void takeNoMore() {}
     }
 
     private final ServerLoop loop;
@@ -118,6 +121,10 @@ final class ServerConnection {
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> close());
     }
 
+    String date() {
+        return loop.date();
+    }
+
     int bodyLimit(String target) {
         return loop.limits().bodyLimit(target);
     }
@@ -137,10 +144,17 @@ final class ServerConnection {
     void sweep() {
         countUnsent();
         if (loop.nowMs() - activeAtMs > loop.limits().idleMs()) {
-            close();
+            closeIdle();
         } else if (session != null) {
             session.expireRequests(loop.nowMs() - loop.limits().requestMs());
         }
+    }
+
+    void closeIdle() {
+        if (session != null) {
+            session.takeNoMore();
+        }
+        close();
     }
 
     void close() {

@@ -30,6 +30,8 @@ final class ServerLoop {
     private final Future<?> sweeper;
     private long bufferedBytes;
     private long nowMs;
+    private long dateSecond;
+    private String date = "";
 
     ServerLoop(EventLoop loop, Handler handler, ServerLimits limits, int connectionsMax) {
         this.loop = loop;
@@ -44,7 +46,7 @@ final class ServerLoop {
             connections.stream()
                     .filter(connection -> !connection.owesAnswer())
                     .min(Comparator.comparingLong(ServerConnection::activeAtMs))
-                    .ifPresent(ServerConnection::close);
+                    .ifPresent(ServerConnection::closeIdle);
         }
         if (connections.size() >= connectionsMax || sweeper.isCancelled()) {
             channel.close();
@@ -84,6 +86,16 @@ final class ServerLoop {
     /** A coarse clock that counts sweeps, so that a pause of this process isn't blamed on its clients. */
     long nowMs() {
         return nowMs;
+    }
+
+    /** The value of an answer's {@code Date}. */
+    String date() {
+        long second = System.currentTimeMillis() / 1000;
+        if (second != dateSecond) {
+            dateSecond = second;
+            date = HttpDates.format(second * 1000);
+        }
+        return date;
     }
 
     ServerLimits limits() {

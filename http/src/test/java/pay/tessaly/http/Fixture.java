@@ -59,6 +59,9 @@ final class Fixture implements AutoCloseable {
                     });
                 case "/slow" -> loop.schedule(() -> respond.accept(echo), 200, TimeUnit.MILLISECONDS);
                 case "/large" -> respond.accept(new Response(200, Headers.NONE, new byte[3 << 20]));
+                case "/agent" ->
+                    respond.accept(new Response(
+                            200, Headers.of("x-seen", "" + request.headers().get("user-agent")), BodyBuffer.EMPTY));
                 case "/throw" -> throw new IllegalStateException("planted");
                 default -> respond.accept(echo);
             }

@@ -78,6 +78,15 @@ class HttpClientTest {
 
     @ParameterizedTest
     @EnumSource
+    void namesItsProgram(Protocol protocol) {
+        try (var fixture = new Fixture()) {
+            Response answer = fixture.post(fixture.client(protocol), "/agent", new byte[0]);
+            assertThat(answer.headers().get("x-seen")).isEqualTo("Tessaly-Pay");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void callsUnderThePathPrefix(Protocol protocol) {
         var client = new HttpClient(fixture.clientLoop, fixture.url("/base/"), null, protocol);
         Response response = fixture.post(client, "/a%20b?c=d", BODY);

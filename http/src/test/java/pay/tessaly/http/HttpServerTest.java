@@ -29,13 +29,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest {
-    private static final String LAST = "GET /last HTTP/1.1\r\nconnection: close\r\n\r\n";
+    private static final String LAST = "GET /last HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n";
 
     @Test
     void answersPipelinedRequestsInOrder() throws IOException {
         try (var fixture = new Fixture();
-                Socket socket = fixture.socket(
-                        "GET /slow HTTP/1.1\r\n\r\n" + "HEAD /quick HTTP/1.1\r\n\r\n".repeat(500) + LAST)) {
+                Socket socket = fixture.socket("GET /slow HTTP/1.1\r\nhost: a\r\n\r\n"
+                        + "HEAD /quick HTTP/1.1\r\nhost: a\r\n\r\n".repeat(500) + LAST)) {
             String answers = readToEnd(socket);
             assertThat(answers).containsSubsequence("/slow", "/quick", "/last");
             assertThat(answers.split("200 OK")).hasSize(503);
@@ -43,8 +43,32 @@ class HttpServerTest {
     }
 
     @Test
+    void takesAnAbsoluteTargetAndDatesItsAnswers() throws IOException {
+        String head = "GET %s HTTP/1.1\r\nhost: a\r\n\r\n";
+        try (var fixture = new Fixture();
+                Socket socket =
+                        fixture.socket(head.formatted("HTTP://a:1/b?c=/d") + head.formatted("https://a?e") + LAST)) {
+            assertThat(readToEnd(socket))
+                    .containsSubsequence("GET /b?c=/d ", "GET /?e ")
+                    .containsPattern("date: \\w{3}, .* GMT");
+        }
+    }
+
+    @Test
+    void wantsExactlyOneHostFromHttp11() throws IOException {
+        try (var fixture = new Fixture();
+                Socket none = fixture.socket("GET / HTTP/1.1\r\n\r\n");
+                Socket two = fixture.socket("GET / HTTP/1.1\r\nhost: a\r\nhost: b\r\n\r\n");
+                Socket old = fixture.socket("GET / HTTP/1.0\r\n\r\n")) {
+            assertThat(readToEnd(none)).startsWith("HTTP/1.1 400").contains("one Host");
+            assertThat(readToEnd(two)).startsWith("HTTP/1.1 400");
+            assertThat(readToEnd(old)).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
     void answersExpectContinue() throws IOException {
-        String head = "PUT / HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: %d\r\n\r\n";
+        String head = "PUT / HTTP/1.1\r\nhost: a\r\nexpect: 100-continue\r\ncontent-length: %d\r\n\r\n";
         try (var fixture = new Fixture();
                 Socket small = fixture.socket(head.formatted(2));
                 Socket large = fixture.socket(head.formatted(70_000))) {
@@ -59,9 +83,9 @@ class HttpServerTest {
     void refusesLongChunkedBodiesAndNonsense() throws IOException {
         String chunks = ("8000\r\n" + "x".repeat(0x8000) + "\r\n").repeat(3) + "0\r\n\r\n";
         try (var fixture = new Fixture();
-                Socket chunked =
-                        fixture.socket("PUT / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n" + chunks + LAST);
-                Socket nonsense = fixture.socket("PUT / HTTP/1.1\r\ncontent-length: many\r\n\r\n")) {
+                Socket chunked = fixture.socket(
+                        "PUT / HTTP/1.1\r\nhost: a\r\ntransfer-encoding: chunked\r\n\r\n" + chunks + LAST);
+                Socket nonsense = fixture.socket("PUT / HTTP/1.1\r\nhost: a\r\ncontent-length: many\r\n\r\n")) {
             assertThat(readToEnd(chunked)).containsSubsequence("413", "application/problem+json", "/last");
             assertThat(readToEnd(nonsense)).startsWith("HTTP/1.1 400");
         }
@@ -71,7 +95,7 @@ class HttpServerTest {
     void closesUnfinishedAndIdleConnections() throws IOException {
         try (var impatient = new Fixture(new ServerLimits(10, 1 << 20, 100, 600_000, _ -> 100), null);
                 var tidy = new Fixture(new ServerLimits(10, 1 << 20, 600_000, 100, _ -> 100), null);
-                Socket unfinished = impatient.socket("PUT / HTTP/1.1\r\ncontent-length: 2\r\n\r\nx");
+                Socket unfinished = impatient.socket("PUT / HTTP/1.1\r\nhost: a\r\ncontent-length: 2\r\n\r\nx");
                 Socket idle = tidy.socket("")) {
             assertThat(readToEnd(unfinished)).isEmpty();
             assertThat(readToEnd(idle)).isEmpty();
@@ -90,7 +114,7 @@ class HttpServerTest {
 
     @Test
     void closesTheConnectionThatHoldsMost() throws IOException {
-        String unfinished = "PUT / HTTP/1.1\r\ncontent-length: 50000\r\n\r\n";
+        String unfinished = "PUT / HTTP/1.1\r\nhost: a\r\ncontent-length: 50000\r\n\r\n";
         try (var fixture = new Fixture(new ServerLimits(10, 100_000, 600_000, 600_000, _ -> 50_000), null);
                 Socket largest = fixture.socket(unfinished + "x".repeat(45_000));
                 Socket second = fixture.socket(unfinished + "x".repeat(30_000));
@@ -106,7 +130,7 @@ class HttpServerTest {
     @Test
     void stopsServingAClientThatDoesNotRead() throws Exception {
         try (var fixture = new Fixture();
-                Socket socket = fixture.socket("GET /large HTTP/1.1\r\n\r\n".repeat(100) + LAST)) {
+                Socket socket = fixture.socket("GET /large HTTP/1.1\r\nhost: a\r\n\r\n".repeat(100) + LAST)) {
             Thread.sleep(500);
             assertThat(fixture.handled).hasValueLessThan(20);
             socket.getInputStream().skipNBytes(100L * (3 << 20));
@@ -118,8 +142,8 @@ class HttpServerTest {
     void aLongPipelineWaitsInTheSocket() throws IOException {
         // As objects, these requests would be far over the limit, and the connection would be closed.
         try (var fixture = new Fixture(new ServerLimits(10, 200_000, 600_000, 600_000, _ -> 100), null);
-                Socket socket =
-                        fixture.socket("GET /slow HTTP/1.1\r\n\r\n" + "GET / HTTP/1.1\r\n\r\n".repeat(2000) + LAST)) {
+                Socket socket = fixture.socket("GET /slow HTTP/1.1\r\nhost: a\r\n\r\n"
+                        + "GET / HTTP/1.1\r\nhost: a\r\n\r\n".repeat(2000) + LAST)) {
             assertThat(readToEnd(socket).split("200 OK")).hasSize(2003);
         }
     }
@@ -127,7 +151,7 @@ class HttpServerTest {
     @Test
     void unreadAnswersCountAgainstTheLimit() throws Exception {
         try (var fixture = new Fixture(new ServerLimits(10, 1 << 20, 600_000, 600_000, _ -> 100), null);
-                Socket deaf = fixture.socket("GET /large HTTP/1.1\r\n\r\n".repeat(10) + LAST)) {
+                Socket deaf = fixture.socket("GET /large HTTP/1.1\r\nhost: a\r\n\r\n".repeat(10) + LAST)) {
             Thread.sleep(500);
             assertThat(readToEnd(deaf)).doesNotContain("/last");
         }
@@ -136,8 +160,8 @@ class HttpServerTest {
     @Test
     void aClientThatHalfClosesGetsEveryAnswer() throws IOException {
         try (var fixture = new Fixture();
-                Socket socket =
-                        fixture.socket("GET /slow HTTP/1.1\r\n\r\n" + "GET /wait HTTP/1.1\r\n\r\n".repeat(40))) {
+                Socket socket = fixture.socket(
+                        "GET /slow HTTP/1.1\r\nhost: a\r\n\r\n" + "GET /wait HTTP/1.1\r\nhost: a\r\n\r\n".repeat(40))) {
             socket.shutdownOutput();
             assertThat(readToEnd(socket).split("200 OK")).hasSize(42);
         }
