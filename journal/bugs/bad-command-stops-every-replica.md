@@ -8,9 +8,13 @@
 
 **Fix.** Only that replica halts. It keeps its files, shows as `halted`, and tries again when its node next starts.
 
-**Cost.** None.
+The first fix caught only a command that couldn't be decoded. A review then found that any other exception in `apply` still ended the node: a new kind of entry that no saga waits for would have reached a `requireNonNull` on every replica. Now whatever a state machine throws in `apply`, in a replay, in `load` or in `write` halts that replica alone. Running out of memory still ends the node, since the heap is everyone's.
 
-**Test.** `BadCommandTest`.
+The first fix had a second gap. The halted replica was closed, but its checkpoint still held the node's one write-ahead log back, so the other shards' traffic would have filled the disk. It is now read from the disk again and left unloaded, like one that waits for a repair. So it folds its part of the log into its checkpoint, serves its history to peers, and is deleted if its seat moves.
+
+**Cost.** One `try` for each batch. The simulation fails a run in which a node logs an exception, so a halt hides no bug from it.
+
+**Test.** `BadCommandTest` and `FailingStateMachineTest`.
 
 **Still open: the shard itself stops,** if all its replicas halt, until a build that can read the command runs. A replica can't tell a command that nobody can read from one that only it misreads, and a command may have changed the state before it fails. Skipping could then lose a commit unseen.
 

@@ -1,6 +1,6 @@
 package pay.tessaly.base;
 
-/** Checks that are always on. A broken one is a bug, and stops the node. */
+/** Checks that are always on. A broken one is a bug, and halts its replica if a state machine meets it, or else the node. */
 public final class Invariant {
     private Invariant() {}
 

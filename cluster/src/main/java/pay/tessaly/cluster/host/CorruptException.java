@@ -9,8 +9,8 @@ public final class CorruptException extends RuntimeException {
         INDEX,
         /** The copy is set aside, and a new one is made. */
         WHOLE_COPY,
-        /** A committed command, of which the peers have the same bytes. The replica halts until its node starts again. */
-        COMMAND
+        /** Its code has failed on bytes that the peers have too. The replica halts until its node starts again. */
+        STATE_MACHINE
     }
 
     private final Part part;
@@ -36,8 +36,22 @@ public final class CorruptException extends RuntimeException {
         return new CorruptException(message, Part.INDEX, 0);
     }
 
-    public static CorruptException inCommand(String message) {
-        return new CorruptException(message, Part.COMMAND, 0);
+    /**
+     * Runs a state machine's code. If that throws, its state may be half changed, and going on could part the replica from
+     * its peers. They run the same code on the same bytes, so stopping the node would stop theirs too, with all their shards.
+     *
+     * @param task what it is asked to do, as in "apply a committed command"
+     */
+    public static void haltOnFailure(String task, Runnable code) {
+        try {
+            code.run();
+        } catch (CorruptException damage) {
+            throw damage;
+        } catch (RuntimeException | StackOverflowError | AssertionError bug) {
+            var halt = new CorruptException("the state machine failed to " + task + ": " + bug, Part.STATE_MACHINE, 0);
+            halt.initCause(bug);
+            throw halt;
+        }
     }
 
     public Part part() {

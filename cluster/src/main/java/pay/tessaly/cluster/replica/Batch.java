@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.StateMachine;
@@ -48,20 +47,18 @@ final class Batch {
 
     /** @param own the batch that these bytes were sealed from, if this replica did that and still leads */
     static void apply(byte[] sealed, StateMachine stateMachine, @Nullable Batch own) {
-        if (sealed.length == 0 || QuorumMark.isMark(sealed)) {
-            return;
+        if (sealed.length > 0 && !QuorumMark.isMark(sealed)) {
+            CorruptException.haltOnFailure("apply a committed command", () -> applyEach(sealed, stateMachine, own));
         }
+    }
+
+    private static void applyEach(byte[] sealed, StateMachine stateMachine, @Nullable Batch own) {
         Decoder in = new Decoder(sealed);
         long timeMs = in.number();
         Encoder result = new Encoder();
         for (int i = 0; in.remaining() > 0; i++) {
             Consumer<Answer> reply = own == null ? null : own.replies.get(i);
-            try {
-                stateMachine.apply(in.nested(), timeMs, reply == null ? null : result.clear());
-            } catch (MalformedException wrong) {
-                // Skipping it could part this replica from its peers.
-                throw CorruptException.inCommand("a committed command is malformed: " + wrong.getMessage());
-            }
+            stateMachine.apply(in.nested(), timeMs, reply == null ? null : result.clear());
             if (own != null && reply != null) {
                 own.replies.set(i, null);
                 reply.accept(new Answer.Ok(result.toBytes()));

@@ -3,8 +3,6 @@ package pay.tessaly.cluster.replica;
 import java.util.ArrayDeque;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.MalformedException;
-import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.statemachine.StateMachine;
 
 /**
@@ -60,8 +58,6 @@ final class LazyApplier implements Encodable {
             while (!waiting.isEmpty()) {
                 Batch.apply(waiting.remove(), machine, null);
             }
-        } catch (MalformedException wrong) {
-            throw Malformed.tooLateToDrop("a committed command", wrong);
         } finally {
             // Damage stops the replica in the middle of a batch, and no later one fits that state.
             waiting.clear();

@@ -73,7 +73,7 @@ final class Replica {
         guarded(() -> {
             StateMachine loaded = shared.stateMachines().create(reactor, shard(), store.history());
             if (image.length > 0) {
-                loaded.load(new Decoder(image));
+                CorruptException.haltOnFailure("load its image", () -> loaded.load(new Decoder(image)));
             }
             while (store.log().nextWasCommitted()) {
                 Batch.apply(store.log().applyNext().batch(), loaded, null);
@@ -254,7 +254,7 @@ final class Replica {
         }
     }
 
-    /** Runs something that may read the history. */
+    /** Runs something that may read the history, or call the state machine. */
     void guarded(Runnable task) {
         try {
             task.run();
@@ -324,7 +324,7 @@ final class Replica {
     }
 
     private State stateWithoutAssignment() {
-        if (repair.isHalted()) {
+        if (repair.isHalted() || store.isHalted()) {
             return State.HALTED;
         }
         if (stateMachine == null || shard().replicaIdOf(shared.node()) != Shard.NO_REPLICA_ID) {

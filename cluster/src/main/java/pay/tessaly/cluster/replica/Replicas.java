@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.CorruptException;
-import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Message;
@@ -112,19 +111,13 @@ public final class Replicas {
     private void reopen(int shard, CorruptException damage) {
         reopening.add(shard);
         requireNonNull(byShard.remove(shard)).close();
-        if (damage.part() == CorruptException.Part.COMMAND) {
-            LOG.error("{}. This copy of shard {} halts until its node starts again", damage.getMessage(), shard);
-            reactor.view()
-                    .replicas()
-                    .put(shard, new ReplicaStatus(shard, ReplicaStatus.State.HALTED, 0, false, reactor.index(), 0));
-            return;
-        }
         boolean setAside = damage.part() == CorruptException.Part.WHOLE_COPY;
-        LOG.error(
-                "{}. This copy of shard {} {}",
-                damage.getMessage(),
-                shard,
-                setAside ? "is set aside, and a new one will be made from its peers" : "stops until that is repaired");
+        String outcome = switch (damage.part()) {
+            case HISTORY, INDEX -> "stops until that is repaired";
+            case WHOLE_COPY -> "is set aside, and a new one will be made from its peers";
+            case STATE_MACHINE -> "halts until its node starts again";
+        };
+        LOG.error("{}. This copy of shard {} {}", damage.getMessage(), shard, outcome, damage.getCause());
         shared.storage.reopen(shard, setAside, reactor.loop(), () -> {
             reopening.remove(shard);
             open(shard, damage);

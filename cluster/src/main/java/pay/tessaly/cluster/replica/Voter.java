@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -17,7 +16,6 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.replica.PeerLink.Kind;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -332,14 +330,6 @@ final class Voter implements Consensus.Owner {
 
     @Override
     public void apply(LogItem committed) {
-        try {
-            applyGuarded(committed);
-        } catch (MalformedException wrong) {
-            throw Malformed.tooLateToDrop("a committed command", wrong);
-        }
-    }
-
-    private void applyGuarded(LogItem committed) {
         replica.guarded(() -> {
             LazyApplier applier = requireNonNull(stateMachine);
             if (batcher != null) {

@@ -56,6 +56,7 @@ public final class ShardStore {
     private int imageBytes;
     private volatile int copyId;
     private boolean saving;
+    private boolean halted;
     private boolean wantsCheckpoint;
 
     ShardStore(int shard, Storage storage, Loop loop, Jobs jobs, Recovered recovered) {
@@ -74,7 +75,7 @@ public final class ShardStore {
 
     /**
      * Gives the image to start from, which is empty for a new replica. If the history is damaged, that is only once the
-     * {@link #scrubber} has been given the repair.
+     * {@link #scrubber} has been given the repair. A replica whose state machine has failed is given none.
      *
      * @param known what stopped this replica a moment ago, if anything
      */
@@ -98,7 +99,9 @@ public final class ShardStore {
                 },
                 () -> {
                     saved(start.checkpoint().walPosition(), end);
-                    if (known == null || known.part() != CorruptException.Part.HISTORY) {
+                    if (known != null && known.part() == CorruptException.Part.STATE_MACHINE) {
+                        halted = true;
+                    } else if (known == null || known.part() != CorruptException.Part.HISTORY) {
                         prepare(start.checkpoint(), then);
                     } else if (known.position() < end) {
                         scrubber.awaitRepair(known, () -> prepare(start.checkpoint(), then));
@@ -189,7 +192,7 @@ public final class ShardStore {
 
     public Snapshot snapshot(Encodable machine) {
         Encoder image = new Encoder(imageBytes + imageBytes / 4);
-        machine.write(image);
+        CorruptException.haltOnFailure("write its image", () -> machine.write(image));
         imageBytes = image.size();
         return new Snapshot(state.applied, state.appliedMark, history().end(), image.toBytes());
     }
@@ -214,9 +217,17 @@ public final class ShardStore {
         }
     }
 
-    /** A replica that waits for a repair saves its old image with its whole log, or it would fill the node's disk. */
+    /** Whether it stays unloaded until the node starts again. */
+    public boolean isHalted() {
+        return halted;
+    }
+
+    /**
+     * A replica that is halted, or waits for a repair, saves its old image with its whole log. Otherwise it would keep the
+     * write-ahead log from being trimmed, and the node's other shards would fill the disk.
+     */
     public void tickUnloaded() {
-        if (found != null && scrubber.isBlocking() && isCheckpointDue()) {
+        if (found != null && (halted || scrubber.isBlocking()) && isCheckpointDue()) {
             Checkpoint old = found.checkpoint();
             save(new Snapshot(state.applied, state.appliedMark, old.historyEnd(), old.image()), () -> {}, () -> {});
         }

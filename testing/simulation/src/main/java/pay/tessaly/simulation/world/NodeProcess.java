@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One life of a node's process: its threads, until it dies. */
 final class NodeProcess {
-    /** Unwinds a thread whose process has died under it. */
-    static final class Death extends RuntimeException {
+    /** Unwinds a thread whose process has died under it. It is an error, so that no node's code catches it. */
+    static final class Death extends Error {
         Death() {
             super(null, null, false, false);
         }

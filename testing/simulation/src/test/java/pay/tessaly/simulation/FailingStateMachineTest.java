@@ -1,0 +1,92 @@
+package pay.tessaly.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.HashRange;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.ShardFiles;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.simulation.fault.Probe;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** A bug in one shard's rules stops no node, so the other shards go on. */
+class FailingStateMachineTest {
+    private static final int FAILING_SHARD = 1;
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(2, 1).withLogSegmentBytes(1000));
+
+    @BeforeEach
+    void found() {
+        world.found();
+    }
+
+    @Test
+    void anExceptionInApplyHaltsItsReplicaAndAgainInTheReplay() {
+        acknowledgeWhatWasNeverOwed();
+        assertThat(world.machines()).anyMatch(FailingStateMachineTest::hasHalted);
+        sellOnTheOtherShard("before", 1);
+
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        time.passMs(15_000);
+        assertThat(world.machines()).anyMatch(FailingStateMachineTest::hasHalted);
+        sellOnTheOtherShard("after", 1);
+    }
+
+    @Test
+    void anExceptionInLoadHaltsItsReplica() {
+        Machine hurt = world.machine("n0");
+        new ShardFiles(hurt.disk(), FAILING_SHARD).write(new byte[] {1}, ShardFiles.START, _ -> new byte[0]);
+        hurt.kill();
+        hurt.start();
+        time.passMs(5000);
+        assertThat(world.machines())
+                .filteredOn(FailingStateMachineTest::hasHalted)
+                .containsExactly(hurt);
+        sellOnTheOtherShard("sale", 1);
+    }
+
+    @Test
+    void aHaltedReplicaLetsItsNodeTrimTheLog() {
+        acknowledgeWhatWasNeverOwed();
+        sellOnTheOtherShard("sale", 300);
+        assertThat(world.machines())
+                .filteredOn(FailingStateMachineTest::hasHalted)
+                .isNotEmpty()
+                .allSatisfy(machine -> assertThat(machine.disk().list("log")).hasSizeBetween(1, 40));
+    }
+
+    /** The command is well formed, but the outbox has no such entry to drop. */
+    private void acknowledgeWhatWasNeverOwed() {
+        Reactor reactor = world.machine("n0").node().reactors().getFirst();
+        reactor.loop().execute(() -> reactor.router().write(FAILING_SHARD, new CheckoutCommand.Posted(0, 1), _ -> {}));
+        time.passMs(10_000);
+    }
+
+    private void sellOnTheOtherShard(String prefix, int checkouts) {
+        IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> prefix + number)
+                .filter(id -> HashRange.of(id, 2) == 1)
+                .limit(checkouts)
+                .forEach(id -> assertThat(world.client()
+                                .await("PUT", "/v1/checkouts/" + id + "?wait=9", Probe.CHECKOUT)
+                                .text("status"))
+                        .isEqualTo("completed"));
+    }
+
+    private static boolean hasHalted(Machine machine) {
+        return requireNonNull(machine.node().view().replicas().get(FAILING_SHARD))
+                        .state()
+                == ReplicaStatus.State.HALTED;
+    }
+}
