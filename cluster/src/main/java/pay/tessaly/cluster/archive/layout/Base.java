@@ -1,0 +1,55 @@
+package pay.tessaly.cluster.archive.layout;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.store.Lineage;
+import pay.tessaly.cluster.store.LogPosition;
+
+/**
+ * A shard as of one entry. It is stored after the {@link Segment segments} below it. The last of a shard's bases in a
+ * listing, with the log that its name points to, has all that has left the shard.
+ *
+ * @param lineage ends at the last entry that the image has
+ * @param tail the history from the end of the segments below to where it ended at that entry
+ */
+public record Base(Lineage lineage, byte[] image, Segment tail) implements Encodable {
+    /** @param log the shard's later entries are in this object, which may not exist yet, and in the ones after it */
+    public record Name(int shard, long entry, LogObject.Name log) {
+        public String in(Names.Epoch epoch) {
+            return epoch.bases(shard)
+                    + '/'
+                    + String.join("-", Names.digits(entry), Names.digits(log.number()), Names.digits(log.run()));
+        }
+
+        /** Those in a listing of {@link Names.Epoch#bases}, oldest first. */
+        public static List<Name> allIn(List<String> listing, int shard) {
+            return Names.numbersIn(listing, 3).stream()
+                    .map(numbers -> new Name(shard, numbers.get(0), new LogObject.Name(numbers.get(2), numbers.get(1))))
+                    .toList();
+        }
+    }
+
+    public LogPosition applied() {
+        return lineage.end();
+    }
+
+    public long historyEnd() {
+        return tail.to();
+    }
+
+    @Override
+    public void write(Encoder out) {
+        lineage.write(FeatureLevel.V0_5.writeMark(out));
+        tail.write(out.bytes(image));
+    }
+
+    /** @throws MalformedException also if a later release wrote it */
+    public static Base read(Decoder in) {
+        FeatureLevel.readMark(in);
+        return new Base(Lineage.read(in), in.bytes(), Segment.read(in));
+    }
+}

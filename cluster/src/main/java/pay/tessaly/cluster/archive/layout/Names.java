@@ -1,0 +1,101 @@
+package pay.tessaly.cluster.archive.layout;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The names of one cluster's objects, and of the folders that hold them. Numbers but a shard's have sixteen hexadecimal
+ * digits, so a listing sorts by them. No object is ever changed, and two that are written under one name mean the same.
+ *
+ * <pre>
+ * CLUSTER/opened                               {@link Mark}: shows a node that it has the right store
+ * CLUSTER/sealed                               {@link Mark}: the cluster was replaced
+ * CLUSTER/history/SHARD/FROM-TO                {@link Segment}
+ * CLUSTER/epochs/EPOCH/placement/VERSION       {@link StoredPlacement}
+ * CLUSTER/epochs/EPOCH/base/SHARD/ENTRY-N-RUN  {@link Base}
+ * CLUSTER/epochs/EPOCH/log/RUN/N               {@link LogObject}
+ * </pre>
+ */
+public record Names(long clusterId) {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final Pattern NUMBERS = Pattern.compile("[0-9a-f]{16}(-[0-9a-f]{16})*");
+
+    /** The clusters in a listing of the store's top. */
+    public static List<Names> clustersIn(List<String> listing) {
+        return numbersIn(listing).stream().map(Names::new).toList();
+    }
+
+    /** The epochs, versions, runs or log objects in a listing, in its order. */
+    public static List<Long> numbersIn(List<String> listing) {
+        return numbersIn(listing, 1).stream().map(List::getFirst).toList();
+    }
+
+    /** It leaves out the files that people and their tools drop into folders. */
+    static List<List<Long>> numbersIn(List<String> listing, int numbersInName) {
+        return listing.stream()
+                .filter(NUMBERS.asMatchPredicate())
+                .map(name -> Stream.of(name.split("-"))
+                        .map(HexFormat::fromHexDigitsToLong)
+                        .toList())
+                .filter(numbers -> numbers.size() == numbersInName)
+                .toList();
+    }
+
+    static String digits(long number) {
+        return HEX.toHexDigits(number);
+    }
+
+    public String root() {
+        return digits(clusterId);
+    }
+
+    public String opened() {
+        return root() + "/opened";
+    }
+
+    public String sealed() {
+        return root() + "/sealed";
+    }
+
+    /** For an object that only tests the store, and is deleted at once. */
+    public String probe(long nonce) {
+        return root() + "/probes/" + digits(nonce);
+    }
+
+    public String history(int shard) {
+        return root() + "/history/" + shard;
+    }
+
+    public String epochs() {
+        return root() + "/epochs";
+    }
+
+    public Epoch epoch(long number) {
+        return new Epoch(epochs() + '/' + digits(number));
+    }
+
+    /** The names within one epoch. */
+    public record Epoch(String root) {
+        public String placements() {
+            return root + "/placement";
+        }
+
+        public String placement(long version) {
+            return placements() + '/' + digits(version);
+        }
+
+        public String bases(int shard) {
+            return root + "/base/" + shard;
+        }
+
+        public String runs() {
+            return root + "/log";
+        }
+
+        public String logs(long run) {
+            return runs() + '/' + digits(run);
+        }
+    }
+}

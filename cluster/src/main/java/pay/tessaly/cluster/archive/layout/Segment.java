@@ -1,0 +1,51 @@
+package pay.tessaly.cluster.archive.layout;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+
+/**
+ * Whole records of a shard's history, with plain checksums. A segment ends with the first record that reaches the next
+ * multiple of the segment size, so every leader makes the same ones. Each is stored after the one before it.
+ *
+ * @param from the position of its first record
+ */
+public record Segment(long from, byte[] records) implements Encodable {
+    public record Name(int shard, long from, long to) {
+        public String in(Names names) {
+            return names.history(shard) + '/' + Names.digits(from) + '-' + Names.digits(to);
+        }
+
+        /** Those in a listing of {@link Names#history}, oldest first. */
+        public static List<Name> allIn(List<String> listing, int shard) {
+            return Names.numbersIn(listing, 2).stream()
+                    .map(numbers -> new Name(shard, numbers.get(0), numbers.get(1)))
+                    .toList();
+        }
+    }
+
+    /** The position that the segment from here must reach. */
+    public static long limit(long from, int segmentBytes) {
+        return (from / segmentBytes + 1) * segmentBytes;
+    }
+
+    public long to() {
+        return from + records.length;
+    }
+
+    public Name name(int shard) {
+        return new Name(shard, from, to());
+    }
+
+    @Override
+    public void write(Encoder out) {
+        FeatureLevel.V0_5.writeMark(out).number(from).bytes(records);
+    }
+
+    public static Segment read(Decoder in) {
+        FeatureLevel.readMark(in);
+        return new Segment(in.number(), in.bytes());
+    }
+}
