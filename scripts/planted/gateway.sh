@@ -22,9 +22,10 @@ plant ack-before-fsync faults store/ShardLog 'held.isEmpty() && wal.isDurable(wr
   'return wal.isDurable(walPosition);' 'return true;' 'return wal.isDurable(standingUpTo);' 'return true;'
 plant history-not-synced faults store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader replica/ProposalBatcher 'reads.add(new Read(query, reply));' 'leaderRole.read(query, reply);'
-plant replay-forgotten-key faults gateway/CallSafety ' && nowMs < replayUntilMs' ''
+plant replay-forgotten-key faults gateway/CallSafety 'case LookingUp _, GivenUp _ -> false' 'case LookingUp _ -> true; case GivenUp _ -> false' \
+  'nowMs < untilMs' true
 plant never-give-up rejections gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
-plant give-up-unproved rejections gateway/CallSafety 'lastSentMs + profile.inFlightMs() + lagMs()' lastSentMs
+plant give-up-unproved rejections gateway/CallSafety 'use.lastSentMs() + profile.inFlightMs() + lagMs()' 'use.lastSentMs()'
 plant adopt-any-amount rejections gateway/HttpAnswers 'if (operation.fingerprint() == fingerprint)' 'if (true)'
 plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
 plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
@@ -32,7 +33,7 @@ plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
 plant believe-any-answer broken-bounds gateway/HttpAnswers 'operation.fingerprint() == fingerprint ?' 'true ?'
-plant trust-search-lag crashed-proofs gateway/CallSafety 'else if (needsLongProof())' 'else if (false)'
+plant trust-search-lag crashed-proofs gateway/CallSafety 'else if (needsLongProof)' 'else if (false)'
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds gateway/SpareHolds '!spare.isEmpty()' false
@@ -40,11 +41,11 @@ plant forget-first-reversal broken-bounds gateway/InFlightCall 'made && made.suc
 plant ignore-dropped-keys broken-bounds gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs gateway/LongProofs 'saved != null' false
 plant saved-proof-is-done crashed-proofs gateway/LongProofs 'saved.leftMs() - passedMs' 0
-plant any-refund-is-whole crashed-proofs gateway/InFlightCall 'spoiled && longProofs.isWholeReversal(ref())' spoiled
+plant any-refund-is-whole crashed-proofs gateway/InFlightCall 'longProofs.isWholeReversal(ref())' true
 plant prove-again handed-proofs-short-keys gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
-plant handed-proof-is-done handed-proofs gateway/CallSafety 'Math.max(0, provableAtMs - nowMs)' 0
-plant forget-never-sent rejections gateway/CallSafety '&= note.copies() == Copies.MAY_HAVE_RUN' '&= true'
+plant handed-proof-is-done handed-proofs gateway/CallSafety 'ending(), proofLeftMs(nowMs)' 'ending(), 0'
+plant forget-never-sent rejections gateway/KeyUse '? Others.NONE_OF_THIS_CLUSTER : others' '? others : others'
 plant look-up-for-ever sudden-limit gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
-plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !failedByOperator' false
+plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !isFailedByOperator()' false
 plant retry-without-pause faults gateway/InFlightCall ' && safety().maySend(nowMs)' ''
-plant fail-while-unanswered stuck-calls gateway/CallSafety 'if (mayHaveRun() && (' 'if (false && ('
+plant fail-while-unanswered stuck-calls gateway/CallSafety 'else if (isIrreversible() || !profile.promisesBounds())' 'else if (false)'

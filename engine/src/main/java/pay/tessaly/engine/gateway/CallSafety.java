@@ -1,15 +1,28 @@
 package pay.tessaly.engine.gateway;
 
+import static pay.tessaly.engine.gateway.CallState.NEVER;
+
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Invariant;
 import pay.tessaly.engine.gateway.Briefing.Copies;
 import pay.tessaly.engine.gateway.CallProgress.Doubt;
+import pay.tessaly.engine.gateway.CallState.FailedByOperator;
+import pay.tessaly.engine.gateway.CallState.GivenUp;
+import pay.tessaly.engine.gateway.CallState.HoldVoided;
+import pay.tessaly.engine.gateway.CallState.Live;
+import pay.tessaly.engine.gateway.CallState.LookingUp;
+import pay.tessaly.engine.gateway.CallState.OneCopyLeft;
+import pay.tessaly.engine.gateway.CallState.Outwaiting;
+import pay.tessaly.engine.gateway.CallState.Replayable;
+import pay.tessaly.engine.gateway.CallState.RuledOut;
+import pay.tessaly.engine.gateway.CallState.Unprovable;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
 /**
- * Decides what may be done about a call whose key may have been used, so that it never moves money twice. It makes no
- * request and sets no timer, and its times are of one node's steady clock.
+ * Decides what may be done about a call whose key may have been used, so that it never moves money twice. It moves the call
+ * from one {@link CallState} to the next. It makes no request and sets no timer, and its times are of one node's steady clock.
  *
  * <p><b>The same key</b> is sent again only shortly after a moment at which the operation is known not to have existed:
  * the key's first use, or a look-up that found nothing. Whatever was made since is still remembered when the request
@@ -27,7 +40,6 @@ import pay.tessaly.money.saga.Outcome;
  */
 final class CallSafety {
     private static final long SLACK_MS = 250;
-    private static final long NEVER = Long.MAX_VALUE;
 
     /** The other half is for the search's lag, and for the time that it and the request take. */
     private static final long MAX_REPLAY_WINDOW_MS = GatewayProfile.TOLERATED_KEY_TTL_MS / 2;
@@ -43,8 +55,8 @@ final class CallSafety {
         LOST_CLUSTER
     }
 
-    private Origin origin;
     private final OperationRef.Kind kind;
+    private final KeyUse use;
 
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
     private final long keyKeptUntilMs;
@@ -52,28 +64,7 @@ final class CallSafety {
     /** The weakest that has been in force since the call was taken on. */
     private GatewayProfile profile;
 
-    private long replayUntilMs = Long.MIN_VALUE;
-    private boolean replaysOnce;
-    private long lastSentMs;
-    private boolean copySent;
-    private boolean earlierLeaderMayHaveSent;
-    private boolean copyUnanswered;
-    private boolean mayHaveRunTwice;
-    private boolean sawStoredError;
-    private boolean cannotSucceedTwice;
-    private long firstRejectedMs = NEVER;
-
-    /** What proof will make of the call. Once it is set, nothing is sent. */
-    private Outcome.@Nullable Result ending;
-
-    /** A look-up that starts at this time or later, and finds nothing, is that proof. */
-    private long provableAtMs = NEVER;
-
-    /** No copy can have made an operation, so its ending rests on no promise of the gateway's. */
-    private boolean madeNothing;
-
-    private boolean barred;
-    private boolean failedByOperator;
+    private CallState state = new LookingUp();
     private Doubt doubt = Doubt.NONE;
 
     /**
@@ -84,48 +75,58 @@ final class CallSafety {
     CallSafety(GatewayProfile profile, OperationRef.Kind kind, long lastSentMs, long keyKeptUntilMs, Origin origin) {
         this.profile = profile;
         this.kind = kind;
-        this.lastSentMs = lastSentMs;
         this.keyKeptUntilMs = keyKeptUntilMs;
-        this.origin = origin;
-        earlierLeaderMayHaveSent = origin == Origin.EARLIER_LEADER;
+        use = new KeyUse(origin, lastSentMs);
+    }
+
+    CallState state() {
+        return state;
+    }
+
+    private void become(CallState next) {
+        Invariant.check(state.mayBecome(next), "a key that is given up is never sent again, nor a proof undone");
+        state = next;
     }
 
     /** The copy that was sent last was the first. */
     CallSafety firstUsed() {
-        copySent = true;
-        replayUntilMs = Math.min(keyKeptUntilMs, lastSentMs + MAX_REPLAY_WINDOW_MS);
+        use.sent(use.lastSentMs());
+        become(new Replayable(Math.min(keyKeptUntilMs, use.lastSentMs() + MAX_REPLAY_WINDOW_MS)));
         return this;
     }
 
     /** Takes the profile that is in force. What it no longer promises is dropped from a proof that is under way. */
     void goBy(GatewayProfile inForce) {
         GatewayProfile before = profile;
-        boolean neededSearch = before.needsSearch(kind);
         profile = before.and(inForce);
         if (profile.equals(before)) {
             return;
         }
-        replayUntilMs = Long.MIN_VALUE;
-        if (provableAtMs != NEVER) {
-            provableAtMs += profile.untilVisibleMs() - before.untilVisibleMs();
-            provableAtMs += neededSearch == profile.needsSearch(kind) ? 0 : profile.searchMarginMs(kind);
+        if (!(state instanceof GivenUp givenUp)) {
+            become(new LookingUp());
+        } else if (givenUp.provableAtMs() != NEVER) {
+            long marginMs = before.needsSearch(kind) == profile.needsSearch(kind) ? 0 : profile.searchMarginMs(kind);
+            long longerMs = profile.untilVisibleMs() - before.untilVisibleMs() + marginMs;
+            become(givenUp.provableAt(givenUp.provableAtMs() + longerMs));
         }
     }
 
     /**
-     * The gateway declines every copy from now on, so none is sent or outwaited. But where no wait can prove that an earlier one made
-     * nothing, a copy is sent as usual: its key answers with that operation, or with a decline.
+     * Its hold is voided. But where no wait can prove that an earlier copy made nothing, a copy is sent as usual: its key
+     * answers with that operation, or with a decline.
      */
     void bar(long nowMs) {
         if (profile.promisesBounds() || !profile.needsSearch(kind)) {
-            barred = true;
-            ending = Outcome.Result.DECLINED;
-            provableAtMs = nowMs + profile.searchMarginMs(kind);
+            become(new HoldVoided(nowMs + profile.searchMarginMs(kind)));
         }
     }
 
     boolean maySend(long nowMs) {
-        return ending == null && nowMs < replayUntilMs;
+        return switch (state) {
+            case Replayable(long untilMs) -> nowMs < untilMs;
+            case OneCopyLeft(long untilMs) -> nowMs < untilMs;
+            case LookingUp _, GivenUp _ -> false;
+        };
     }
 
     /** Whether a copy may be sent now. If so, it counts as sent. */
@@ -133,64 +134,48 @@ final class CallSafety {
         if (!maySend(nowMs)) {
             return false;
         }
-        replayUntilMs = replaysOnce ? Long.MIN_VALUE : replayUntilMs;
-        lastSentMs = nowMs;
-        copySent = true;
-        mayHaveRunTwice |= copyUnanswered;
+        if (state instanceof OneCopyLeft) {
+            become(new LookingUp());
+        }
+        use.sent(nowMs);
         return true;
-    }
-
-    /** Whether two copies may have reached the gateway, which makes two operations if it has dropped the key. */
-    boolean mayHaveRunTwice() {
-        return mayHaveRunTwice || earlierLeaderMayHaveSent;
     }
 
     /** What the next leader can go on from, or null. A proof that has met a search that is behind isn't passed on. */
     Briefing.@Nullable Note note(OperationRef ref, boolean copyUnderWay, long nowMs) {
-        boolean neverSent = origin != Origin.NOBODY && !copySent && !earlierLeaderMayHaveSent;
-        Copies copies = neverSent || madeNothing ? Copies.NONE_OF_OURS : Copies.MAY_HAVE_RUN;
-        if (provableAtMs != NEVER && !failedByOperator && doubt != Doubt.SEARCH_BEHIND) {
-            return new Briefing.Note(ref, copies, ending, Math.max(0, provableAtMs - nowMs));
+        boolean neverSent = use.onlyLostClusterMayHaveSent();
+        Copies copies = neverSent || state instanceof RuledOut ? Copies.NONE_OF_OURS : Copies.MAY_HAVE_RUN;
+        if (provableAtMs() != NEVER && !isFailedByOperator() && doubt != Doubt.SEARCH_BEHIND) {
+            return new Briefing.Note(ref, copies, ending(), proofLeftMs(nowMs));
         }
         if (!mayHaveRun() && !copyUnderWay) {
-            return new Briefing.Note(ref, firstRejectedMs == NEVER ? Copies.NONE : Copies.ALL_REJECTED, null, 0);
+            return new Briefing.Note(ref, use.wasRejected() ? Copies.ALL_REJECTED : Copies.NONE, null, 0);
         }
         return neverSent ? new Briefing.Note(ref, copies, null, 0) : null;
     }
 
     /** See {@link Briefing}. The proof leaves this leader the time to get a canary. */
     void adopt(Briefing.Note note, long nowMs) {
-        if ((copySent && !note.copies().rulesOutAll())
-                || failedByOperator
-                || (ending != null && ending != note.ending())) {
+        Outcome.Result ending = note.ending();
+        if ((use.hasSentCopy() && !note.copies().rulesOutAll())
+                || isFailedByOperator()
+                || (state instanceof GivenUp && ending() != ending)) {
             return;
         }
-        earlierLeaderMayHaveSent &= note.copies() == Copies.MAY_HAVE_RUN;
-        if (note.copies().rulesOutAll()) {
-            origin = Origin.NOBODY;
-            doubt = doubt == Doubt.UNPROVABLE && !copyUnanswered ? Doubt.NO_OUTCOME : doubt;
+        use.hear(note.copies(), nowMs);
+        if (note.copies().rulesOutAll() && doubt == Doubt.UNPROVABLE && !use.hasUnansweredCopy()) {
+            doubt = Doubt.NO_OUTCOME;
         }
-        if (note.copies() == Copies.ALL_REJECTED) {
-            firstRejectedMs = Math.min(firstRejectedMs, nowMs);
+        if (ending == null) {
+            return;
         }
-        if (note.ending() != null) {
-            long resumedMs = provableAtMs;
-            madeNothing |= note.copies() != Copies.MAY_HAVE_RUN && note.ending() == Outcome.Result.DECLINED && !barred;
-            stopSending(note.ending(), nowMs + Math.max(note.provableInMs(), 2 * lagMs()));
-            provableAtMs = Math.min(provableAtMs, resumedMs);
+        long atMs = Math.min(provableAtMs(), withSlack(nowMs + Math.max(note.provableInMs(), 2 * lagMs())));
+        boolean noneRan = note.copies() != Copies.MAY_HAVE_RUN && ending == Outcome.Result.DECLINED;
+        if (noneRan && !(state instanceof HoldVoided)) {
+            become(new RuledOut(ending, atMs));
+        } else {
+            become(state instanceof GivenUp givenUp ? givenUp.provableAt(atMs) : new Outwaiting(ending, atMs));
         }
-    }
-
-    /** The gateway declines the call, under any key, once it has succeeded. */
-    void cannotSucceedTwice() {
-        cannotSucceedTwice = true;
-    }
-
-    /** Just after a stored error: the wait that it has started, if a later leader should be spared that. */
-    OptionalLong longProofLeftMs(long nowMs) {
-        return ending == Outcome.Result.KEY_DEAD && provableAtMs != NEVER && needsLongProof()
-                ? OptionalLong.of(Math.max(0, provableAtMs - nowMs))
-                : OptionalLong.empty();
     }
 
     /**
@@ -202,21 +187,20 @@ final class CallSafety {
     void resumeProof(long leftMs, long nowMs) {
         if (profile.promisesBounds()) {
             long promisedMs = nowMs < keyKeptUntilMs ? nowMs + 2 * lagMs() : outwaitedMs();
-            stopSending(Outcome.Result.KEY_DEAD, Math.max(promisedMs, nowMs + leftMs));
+            awaitNewKey(Math.max(promisedMs, nowMs + leftMs));
         } else {
-            onStoredError(nowMs);
+            becomeUnprovable();
         }
     }
 
     /** Just after a rejection: the wait that it has started, if no copy can have run. A later leader couldn't know that. */
     OptionalLong rejectionLeftMs(long nowMs) {
-        return madeNothing ? OptionalLong.of(Math.max(0, provableAtMs - nowMs)) : OptionalLong.empty();
+        return state instanceof RuledOut ? OptionalLong.of(proofLeftMs(nowMs)) : OptionalLong.empty();
     }
 
     /** An earlier leader has given the call up, with every copy rejected. So no wait matters, and the time of day may decide it. */
     void resumeRejection(long leftMs, long nowMs) {
-        madeNothing = true;
-        stopSending(Outcome.Result.DECLINED, nowMs + Math.max(0, leftMs));
+        become(new RuledOut(Outcome.Result.DECLINED, withSlack(nowMs + Math.max(0, leftMs))));
     }
 
     /**
@@ -224,10 +208,10 @@ final class CallSafety {
      * the call again can end it.
      */
     boolean withdraw() {
-        if (ending == null && mayHaveRun() && profile.promisesBounds()) {
-            stopSending(Outcome.Result.KEY_DEAD, Math.max(outwaitedMs(), lastSentMs + profile.searchMarginMs(kind)));
+        if (state instanceof Live && mayHaveRun() && profile.promisesBounds()) {
+            awaitNewKey(Math.max(outwaitedMs(), use.lastSentMs() + profile.searchMarginMs(kind)));
         }
-        return ending == null && !mayHaveRun();
+        return state instanceof Live && !mayHaveRun();
     }
 
     /** Whether a canary must be searched for before the next look-up. */
@@ -235,18 +219,18 @@ final class CallSafety {
         if (!needsWitness()) {
             return false;
         }
-        return ending == null
-                ? proof.awaitsCanary(lastSentMs, nowMs - MAX_REPLAY_WINDOW_MS / 2)
-                : proof.awaitsCanary(provableAtMs, madeByMs());
+        return state instanceof Live
+                ? proof.awaitsCanary(use.lastSentMs(), nowMs - MAX_REPLAY_WINDOW_MS / 2)
+                : proof.awaitsCanary(provableAtMs(), madeByMs());
     }
 
     private boolean needsWitness() {
-        return mayHaveRun() && !failedByOperator && (ending != null || isIrreversible());
+        return mayHaveRun() && !isFailedByOperator() && (state instanceof GivenUp || isIrreversible());
     }
 
     /** No copy runs after this. */
     private long madeByMs() {
-        return provableAtMs - SLACK_MS - lagMs();
+        return provableAtMs() - SLACK_MS - lagMs();
     }
 
     /** The settlement feed has the reference, and a look-up hasn't shown it. */
@@ -254,39 +238,45 @@ final class CallSafety {
         raise(Doubt.SEARCH_BEHIND);
     }
 
-    /** Takes an answer to a copy that shows no operation. */
-    void onSent(GatewayResult gatewayResult, long nowMs) {
+    /**
+     * Takes an answer to a copy that shows no operation.
+     *
+     * @param cannotSucceedTwice the gateway declines the call, under any key, once it has succeeded
+     * @return the wait that a stored error has started, if a later leader should be spared that
+     */
+    OptionalLong onSent(GatewayResult gatewayResult, boolean cannotSucceedTwice, long nowMs) {
         if (gatewayResult instanceof GatewayResult.Throttled) {
-            return;
+            return OptionalLong.empty();
         }
         raise(gatewayResult == GatewayResult.Nothing.MISMATCH ? Doubt.MISMATCH : Doubt.NO_OUTCOME);
         if (gatewayResult == GatewayResult.Nothing.REJECTED) {
             onRejected();
-            return;
+            return OptionalLong.empty();
         }
-        copyUnanswered = true;
-        if (gatewayResult == GatewayResult.Nothing.KEY_SPOILED && ending == null) {
-            onStoredError(nowMs);
-        }
+        use.unanswered();
+        return gatewayResult == GatewayResult.Nothing.KEY_SPOILED && state instanceof Live
+                ? onStoredError(cannotSucceedTwice, nowMs)
+                : OptionalLong.empty();
     }
 
     /**
      * While the key is kept, a copy that is held up will meet the same error, so none is outwaited. But an error names
      * no call, and may be another's. So that short cut needs it twice, which a stored one gives.
      */
-    private void onStoredError(long nowMs) {
+    private OptionalLong onStoredError(boolean cannotSucceedTwice, long nowMs) {
+        boolean needsLongProof = isIrreversible() && !cannotSucceedTwice;
+        int errors = use.metStoredError();
         if (!profile.promisesBounds()) {
-            stopSending(Outcome.Result.KEY_DEAD, NEVER);
-            raise(Doubt.UNPROVABLE);
-        } else if (needsLongProof()) {
-            stopSending(
-                    Outcome.Result.KEY_DEAD, Math.max(outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
+            becomeUnprovable();
+        } else if (needsLongProof) {
+            awaitNewKey(Math.max(outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
+            return OptionalLong.of(proofLeftMs(nowMs));
         } else if (nowMs >= keyKeptUntilMs) {
-            stopSending(Outcome.Result.KEY_DEAD, outwaitedMs());
-        } else if (sawStoredError) {
-            stopSending(Outcome.Result.KEY_DEAD, nowMs + lagMs());
+            awaitNewKey(outwaitedMs());
+        } else if (errors > 1) {
+            awaitNewKey(nowMs + lagMs());
         }
-        sawStoredError = true;
+        return OptionalLong.empty();
     }
 
     /**
@@ -294,23 +284,26 @@ final class CallSafety {
      * before this call could open, so a look-up decides on a new key as soon as this cluster's are too.
      */
     void giveUpLostKey(long nowMs) {
-        if (ending == null && profile.promisesBounds()) {
-            stopSending(Outcome.Result.KEY_DEAD, copyUnanswered || earlierLeaderMayHaveSent ? outwaitedMs() : nowMs);
+        if (state instanceof Live && profile.promisesBounds()) {
+            awaitNewKey(use.oursMayHaveRun() ? outwaitedMs() : nowMs);
         }
     }
 
     /** It says nothing of earlier copies, so a look-up comes next. */
     private void onRejected() {
-        firstRejectedMs = Math.min(firstRejectedMs, lastSentMs);
-        replayUntilMs = Long.MIN_VALUE;
-        if (lastSentMs - firstRejectedMs < REJECTED_FOR_GOOD_MS) {
+        boolean forGood = use.rejected() >= REJECTED_FOR_GOOD_MS;
+        if (state instanceof GivenUp) {
             return;
         }
-        if (mayHaveRun() && (isIrreversible() || !profile.promisesBounds())) {
+        if (!forGood) {
+            become(new LookingUp());
+        } else if (!mayHaveRun()) {
+            become(new RuledOut(Outcome.Result.DECLINED, withSlack(outwaitedMs())));
+        } else if (isIrreversible() || !profile.promisesBounds()) {
+            become(new LookingUp());
             raise(Doubt.UNPROVABLE);
         } else {
-            madeNothing = !mayHaveRun();
-            stopSending(Outcome.Result.DECLINED, outwaitedMs());
+            become(new Outwaiting(Outcome.Result.DECLINED, withSlack(outwaitedMs())));
         }
     }
 
@@ -321,53 +314,62 @@ final class CallSafety {
      */
     Outcome.@Nullable Result onLookedUp(
             GatewayResult gatewayResult, long askedMs, long nowMs, long replayWindowMs, long vouchedMs) {
-        boolean absent = gatewayResult == GatewayResult.Nothing.NOT_FOUND;
-        if (gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN && !copyUnanswered && !earlierLeaderMayHaveSent) {
-            // No copy of this call can have made that operation, so it is of an earlier use of the id.
-            absent = true;
-            madeNothing = true;
-            if (ending == null || (kind == OperationRef.Kind.CAPTURE && ending == Outcome.Result.KEY_DEAD)) {
-                stopSending(Outcome.Result.DECLINED, outwaitedMs());
-            }
-        } else if (gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN
-                || gatewayResult == GatewayResult.Nothing.MISMATCH) {
-            raise(Doubt.MISMATCH);
-        } else if (!absent && !(gatewayResult instanceof GatewayResult.Throttled)) {
-            raise(Doubt.NO_OUTCOME);
-        }
-        if (failedByOperator) {
-            return gatewayResult.isAnswer() && askedMs >= provableAtMs ? ending : null;
+        boolean absent = showsAbsence(gatewayResult);
+        if (isFailedByOperator()) {
+            return gatewayResult.isAnswer() && askedMs >= provableAtMs() ? ending() : null;
         }
         long knownMs = needsWitness() ? Math.min(vouchedMs, nowMs) : nowMs;
-        if (absent && ending == null) {
+        if (absent && state instanceof Live) {
             allowReplay(askedMs, nowMs, replayWindowMs, knownMs);
         }
-        return absent && askedMs >= provableAtMs && isProved(knownMs) ? ending : null;
+        return absent && askedMs >= provableAtMs() && isProved(knownMs) ? ending() : null;
     }
 
-    /**
-     * Where keys are kept too briefly for that, one copy may still go once no other can be under way, since it is then as good as the first.
-     *
-     * @param knownMs nothing was made until then
-     */
+    /** Whether a look-up's answer has nothing that this call may have made. */
+    private boolean showsAbsence(GatewayResult found) {
+        if (found == GatewayResult.Nothing.REFERENCE_TAKEN && !use.oursMayHaveRun()) {
+            onEarlierUseOfId();
+            return true;
+        }
+        if (found == GatewayResult.Nothing.REFERENCE_TAKEN || found == GatewayResult.Nothing.MISMATCH) {
+            raise(Doubt.MISMATCH);
+        } else if (found != GatewayResult.Nothing.NOT_FOUND && !(found instanceof GatewayResult.Throttled)) {
+            raise(Doubt.NO_OUTCOME);
+        }
+        return found == GatewayResult.Nothing.NOT_FOUND;
+    }
+
+    /** The reference has an operation with other terms, which no copy of this call can have made. */
+    private void onEarlierUseOfId() {
+        if (!(state instanceof GivenUp givenUp)
+                || (kind == OperationRef.Kind.CAPTURE && givenUp.ending() == Outcome.Result.KEY_DEAD)) {
+            become(new RuledOut(Outcome.Result.DECLINED, withSlack(outwaitedMs())));
+        } else if (!isFailedByOperator()) {
+            become(new RuledOut(givenUp.ending(), givenUp.provableAtMs()));
+        }
+    }
+
+    /** @param knownMs nothing was made until then */
     private void allowReplay(long askedMs, long nowMs, long replayWindowMs, long knownMs) {
         if (!isVouched(knownMs + MAX_REPLAY_WINDOW_MS > nowMs)) {
             return;
         }
-        boolean isTransfer = kind == OperationRef.Kind.REFUND || kind == OperationRef.Kind.PAYOUT;
-        if (origin == Origin.LOST_CLUSTER && isTransfer && profile.promisesBounds()) {
-            // The resume has outwaited its requests, so this look-up proves that they made nothing.
-            origin = Origin.NOBODY;
+        if ((kind == OperationRef.Kind.REFUND || kind == OperationRef.Kind.PAYOUT) && profile.promisesBounds()) {
+            use.ruleOutLostCluster();
         }
-        replayUntilMs = Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS);
-        replaysOnce = replayUntilMs <= nowMs;
-        if (replaysOnce && (!mayHaveRun() || (askedMs >= outwaitedMs() && isBounded()))) {
-            replayUntilMs = knownMs + MAX_REPLAY_WINDOW_MS;
+        long untilMs = Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS);
+        if (untilMs > nowMs) {
+            become(new Replayable(untilMs));
+        } else if (!mayHaveRun() || (askedMs >= outwaitedMs() && isBounded())) {
+            become(new OneCopyLeft(knownMs + MAX_REPLAY_WINDOW_MS));
+        } else {
+            become(new LookingUp());
         }
     }
 
     private boolean isProved(long knownMs) {
-        boolean needsNoBounds = madeNothing || (barred && !profile.needsSearch(kind));
+        boolean needsNoBounds =
+                state instanceof RuledOut || (state instanceof HoldVoided && !profile.needsSearch(kind));
         return (needsNoBounds || isBounded()) && isVouched(knownMs >= madeByMs());
     }
 
@@ -385,19 +387,19 @@ final class CallSafety {
         return vouched;
     }
 
-    /** An operator's word stands in for proof. Copies are still outwaited, a look-up must still be answered, and an operation that shows up still counts. */
+    /** An operation that shows up meanwhile still counts. */
     void failByOperator() {
-        failedByOperator = true;
-        stopSending(Outcome.Result.DECLINED, outwaitedMs());
+        become(new FailedByOperator(withSlack(outwaitedMs())));
     }
 
     boolean isFailedByOperator() {
-        return failedByOperator;
+        return state instanceof FailedByOperator;
     }
 
     /** A pause ends when a look-up can first be proof. */
     long shortenForProof(long pauseMs, long nowMs) {
-        return provableAtMs > nowMs && provableAtMs < nowMs + pauseMs ? provableAtMs - nowMs : pauseMs;
+        long leftMs = proofLeftMs(nowMs);
+        return leftMs > 0 ? Math.min(leftMs, pauseMs) : pauseMs;
     }
 
     /** Why the call is still open, as far as that is more than having to wait its turn. */
@@ -409,14 +411,35 @@ final class CallSafety {
         doubt = found.compareTo(doubt) > 0 ? found : doubt;
     }
 
-    private void stopSending(Outcome.Result result, long visibleAtMs) {
-        ending = result;
-        provableAtMs = visibleAtMs == NEVER ? NEVER : visibleAtMs + SLACK_MS;
+    /** @param visibleAtMs when a look-up shows whatever the old key has made */
+    private void awaitNewKey(long visibleAtMs) {
+        become(new Outwaiting(Outcome.Result.KEY_DEAD, withSlack(visibleAtMs)));
+    }
+
+    private void becomeUnprovable() {
+        become(new Unprovable());
+        raise(Doubt.UNPROVABLE);
+    }
+
+    private Outcome.@Nullable Result ending() {
+        return state instanceof GivenUp givenUp ? givenUp.ending() : null;
+    }
+
+    private long provableAtMs() {
+        return state instanceof GivenUp givenUp ? givenUp.provableAtMs() : NEVER;
+    }
+
+    private long proofLeftMs(long nowMs) {
+        return provableAtMs() == NEVER ? NEVER : Math.max(0, provableAtMs() - nowMs);
+    }
+
+    private static long withSlack(long visibleAtMs) {
+        return visibleAtMs + SLACK_MS;
     }
 
     /** By then, a look-up shows whatever any copy has made. */
     private long outwaitedMs() {
-        return lastSentMs + profile.inFlightMs() + lagMs();
+        return use.lastSentMs() + profile.inFlightMs() + lagMs();
     }
 
     private long lagMs() {
@@ -425,16 +448,17 @@ final class CallSafety {
 
     /** It leaves out a copy that is under way, and one that was answered with an operation. */
     boolean mayHaveRun() {
-        return !madeNothing && (copyUnanswered || origin != Origin.NOBODY);
+        return !(state instanceof RuledOut) && use.mayHaveRun();
+    }
+
+    /** See {@link KeyUse#mayHaveRunTwice}. */
+    boolean mayHaveRunTwice() {
+        return use.mayHaveRunTwice();
     }
 
     /** Of this leader's own. */
     boolean hasUnansweredCopy() {
-        return copyUnanswered;
-    }
-
-    private boolean needsLongProof() {
-        return isIrreversible() && !cannotSucceedTwice;
+        return use.hasUnansweredCopy();
     }
 
     /** Whether a second operation would move money, and only a search can rule the first out. */

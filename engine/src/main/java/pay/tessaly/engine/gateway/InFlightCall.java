@@ -372,15 +372,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     private void onSent(GatewayResult gatewayResult, long nowMs) {
         LongProofs longProofs = dispatcher.longProofs();
-        boolean spoiled = gatewayResult == GatewayResult.Nothing.KEY_SPOILED;
-        if (spoiled && longProofs.isWholeReversal(ref())) {
-            safety().cannotSucceedTwice();
-        }
-        safety().onSent(gatewayResult, nowMs);
-        if (spoiled) {
-            safety().longProofLeftMs(nowMs)
-                    .ifPresent(leftMs -> longProofs.save(ref(), SpoiledKeys.Cause.STORED_ERROR, leftMs));
-        } else if (gatewayResult == GatewayResult.Nothing.REJECTED) {
+        safety().onSent(gatewayResult, longProofs.isWholeReversal(ref()), nowMs)
+                .ifPresent(leftMs -> longProofs.save(ref(), SpoiledKeys.Cause.STORED_ERROR, leftMs));
+        if (gatewayResult == GatewayResult.Nothing.REJECTED) {
             if (longProofs.mayHaveLostKey(ref())) {
                 safety().giveUpLostKey(nowMs);
             }

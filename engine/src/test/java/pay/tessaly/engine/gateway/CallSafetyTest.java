@@ -23,10 +23,10 @@ class CallSafetyTest {
 
     /** A request a second, for an hour. Look-ups find nothing. Returns the call's outcome and its second, or "open". */
     private static String play(CallSafety safety, GatewayResult firstAnswer, GatewayResult laterAnswers) {
-        safety.onSent(firstAnswer, 0);
+        safety.onSent(firstAnswer, false, 0);
         for (long nowMs = 1000; nowMs < 3_600_000; nowMs += 1000) {
             if (safety.trySend(nowMs)) {
-                safety.onSent(laterAnswers, nowMs);
+                safety.onSent(laterAnswers, false, nowMs);
                 continue;
             }
             Outcome.Result result = safety.onLookedUp(NOT_FOUND, nowMs, nowMs, WINDOW_MS, nowMs);
@@ -64,6 +64,31 @@ class CallSafetyTest {
     }
 
     @ParameterizedTest
+    @CsvSource(textBlock = """
+            PAYOUT,        true,  NO_ANSWER,   Replayable
+            PAYOUT,        true,  REJECTED,    LookingUp
+            PAYOUT,        true,  KEY_SPOILED, Outwaiting
+            AUTHORIZATION, true,  KEY_SPOILED, Replayable
+            AUTHORIZATION, false, KEY_SPOILED, Unprovable
+            """)
+    void whereTheFirstAnswerLeads(Kind kind, boolean bounded, GatewayResult.Nothing first, String expected) {
+        CallSafety safety = firstSentAtZero(bounded ? BOUNDED : UNBOUNDED, kind);
+        safety.onSent(first, false, 0);
+        assertThat(safety.state().getClass().getSimpleName()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void noLateAnswerUndoesAnOperatorsWord(GatewayResult.Nothing late) {
+        CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
+        safety.failByOperator();
+        safety.onSent(late, false, 1000);
+        assertThat(safety.onLookedUp(late, 2000, 2000, WINDOW_MS, 2000)).isNull();
+        assertThat(safety.state()).isInstanceOf(CallState.FailedByOperator.class);
+        assertThat(safety.trySend(2000)).isFalse();
+    }
+
+    @ParameterizedTest
     @EnumSource
     void aGatewayWithNoBoundsGetsNoSecondKeyAndFailsNothingThatMayHaveRun(Kind kind) {
         CallSafety spoiled = firstSentAtZero(UNBOUNDED, kind);
@@ -89,11 +114,11 @@ class CallSafetyTest {
         GatewayProfile slow = new GatewayProfile(60_000, 2000, true, true);
         long windowMs = slow.replayWindowMs(60_000);
         CallSafety safety = new CallSafety(slow, Kind.PAYOUT, 0, windowMs, Origin.NOBODY).firstUsed();
-        safety.onSent(new GatewayResult.Throttled(0), 0);
+        safety.onSent(new GatewayResult.Throttled(0), false, 0);
         safety.onLookedUp(NOT_FOUND, 1000, 1000, windowMs, 1000);
         assertThat(safety.trySend(1000)).as("after a copy that did nothing").isTrue();
 
-        safety.onSent(NO_ANSWER, 6000);
+        safety.onSent(NO_ANSWER, false, 6000);
         assertThat(safety.trySend(6000)).isFalse();
         safety.onLookedUp(NOT_FOUND, 64_000, 64_000, windowMs, 64_000);
         assertThat(safety.trySend(64_000)).isFalse();

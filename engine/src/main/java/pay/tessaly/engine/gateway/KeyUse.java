@@ -1,0 +1,120 @@
+package pay.tessaly.engine.gateway;
+
+import pay.tessaly.engine.gateway.Briefing.Copies;
+import pay.tessaly.engine.gateway.CallSafety.Origin;
+
+/** What one leader knows of the copies that have been sent under a call's key: its own, and those of others. */
+final class KeyUse {
+    /** It only ever moves down this list. A copy that is under way, or was answered with an operation, leaves no doubt. */
+    private enum Own {
+        NONE_SENT,
+        /** The gateway rejected each, or was too busy for it. */
+        ALL_REFUSED,
+        ONE_MAY_HAVE_RUN,
+        TWO_MAY_HAVE_RUN
+    }
+
+    /** Whose copies may have run, beside this leader's. */
+    private enum Others {
+        EARLIER_LEADER,
+        /** The last leader says that none of this cluster's has run. It couldn't speak for a lost cluster. */
+        NONE_OF_THIS_CLUSTER,
+        /** Its copies were outwaited before the call was taken on. */
+        LOST_CLUSTER,
+        NOBODY
+    }
+
+    private Own own = Own.NONE_SENT;
+    private Others others;
+    private long lastSentMs;
+    private long firstRejectedMs = CallState.NEVER;
+    private int storedErrors;
+
+    /** @param lastSentMs no copy was sent after this */
+    KeyUse(Origin origin, long lastSentMs) {
+        this.lastSentMs = lastSentMs;
+        others = switch (origin) {
+            case NOBODY -> Others.NOBODY;
+            case EARLIER_LEADER -> Others.EARLIER_LEADER;
+            case LOST_CLUSTER -> Others.LOST_CLUSTER;
+        };
+    }
+
+    void sent(long nowMs) {
+        lastSentMs = nowMs;
+        reach(hasUnansweredCopy() ? Own.TWO_MAY_HAVE_RUN : Own.ALL_REFUSED);
+    }
+
+    /** The last copy got no answer, or one that doesn't say what it did. */
+    void unanswered() {
+        reach(Own.ONE_MAY_HAVE_RUN);
+    }
+
+    private void reach(Own next) {
+        own = next.compareTo(own) > 0 ? next : own;
+    }
+
+    /** Returns how many copies have met the gateway's own error. */
+    int metStoredError() {
+        return ++storedErrors;
+    }
+
+    /** Returns for how long the gateway has been rejecting the call. */
+    long rejected() {
+        firstRejectedMs = Math.min(firstRejectedMs, lastSentMs);
+        return lastSentMs - firstRejectedMs;
+    }
+
+    /** Takes the last leader's word. */
+    void hear(Copies copies, long nowMs) {
+        others = switch (copies) {
+            case MAY_HAVE_RUN -> others;
+            case NONE_OF_OURS, ONLY_MARKED -> others == Others.EARLIER_LEADER ? Others.NONE_OF_THIS_CLUSTER : others;
+            case NONE, ALL_REJECTED -> Others.NOBODY;
+        };
+        if (copies == Copies.ALL_REJECTED) {
+            firstRejectedMs = Math.min(firstRejectedMs, nowMs);
+        }
+    }
+
+    /** A look-up has proved that a lost cluster's copies made nothing. */
+    void ruleOutLostCluster() {
+        others = others == Others.LOST_CLUSTER ? Others.NOBODY : others;
+    }
+
+    long lastSentMs() {
+        return lastSentMs;
+    }
+
+    boolean hasSentCopy() {
+        return own != Own.NONE_SENT;
+    }
+
+    boolean hasUnansweredCopy() {
+        return own.compareTo(Own.ONE_MAY_HAVE_RUN) >= 0;
+    }
+
+    boolean wasRejected() {
+        return firstRejectedMs != CallState.NEVER;
+    }
+
+    /** Whether anybody's copy may have run. */
+    boolean mayHaveRun() {
+        return hasUnansweredCopy() || others != Others.NOBODY;
+    }
+
+    /** Whether a copy of this cluster's may have run. */
+    boolean oursMayHaveRun() {
+        return hasUnansweredCopy() || others == Others.EARLIER_LEADER;
+    }
+
+    /** Whether two copies may have reached the gateway, which makes two operations if it has dropped the key. */
+    boolean mayHaveRunTwice() {
+        return own == Own.TWO_MAY_HAVE_RUN || others == Others.EARLIER_LEADER;
+    }
+
+    /** Whether the only copies that may have run are a lost cluster's, and this leader has sent none. */
+    boolean onlyLostClusterMayHaveSent() {
+        return !hasSentCopy() && (others == Others.NONE_OF_THIS_CLUSTER || others == Others.LOST_CLUSTER);
+    }
+}
