@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { MARKUP, api, open, page, press, see, sell, until, visit } from "./browser.js";
+import { MARKUP, agree, api, open, page, press, see, sell, until, visit } from "./browser.js";
 
 const LONG = "3f2b8c1e-7a45-4d09-b6e3-91c0aa52d7f4".padEnd(64, "w");
 const SLOW = Array.from({ length: 55 }, (_, number) => `slow-${number}`);
@@ -53,10 +53,13 @@ export function backOfficeTests() {
     await row(/Duplicate.*crowd-/)
       .getByRole("button")
       .click();
+    await page.getByLabel("Reason").fill(MARKUP);
+    await page.getByLabel("Whose difference is it?").selectOption("write_off");
+    await press("Review");
     await see("The platform keeps $10.00.");
     await page.getByLabel("Whose difference is it?").selectOption("seller");
+    await press("Review");
     await see(/The seller crowd-\d+ is credited \$10\.00\./);
-    await page.getByLabel("Reason").fill(MARKUP);
     await press("Resolve");
     await see("is resolved");
     await page.getByRole("link", { name: "All breaks" }).click();
@@ -139,10 +142,10 @@ export function backOfficeTests() {
     await see(MARKUP);
     await press("Pay out CHF");
     await page.getByLabel("Amount in CHF").fill("0");
-    await press("Pay out");
+    await press("Review");
     await see(/The amount must be at least CHF\s0\.01/);
     await page.getByLabel("Amount in CHF").fill("1");
-    await press("Pay out");
+    await agree();
     await see("Nothing was paid: this seller's payouts are held");
     await press("Close");
   });
@@ -158,7 +161,7 @@ export function backOfficeTests() {
       await press("See the total");
       await see(total);
       await see(/CHF\s10\.00 stays unpaid/);
-      await press("Pay all sellers");
+      await agree();
     };
     await api("POST", "/v1/intake/payouts/pause");
     await start(/Pay CHF\s10\.00 to 1 seller/);

@@ -83,6 +83,21 @@ export const see = (text) => page.getByText(text).first().waitFor();
 /** @param {string} name */
 export const press = (name, tab = page) => tab.getByRole("button", { name, exact: true }).last().click();
 
+/** Agrees to what a dialog would do with money, reviewing that first if it isn't shown yet. */
+export async function agree(tab = page) {
+  const primary = tab.getByRole("dialog").locator(".primary:visible");
+  if ((await primary.innerText()) === "Review") {
+    await primary.click();
+    await tab.locator(".effect p").waitFor();
+  }
+  await primary.click();
+}
+
+export const closed = () => page.getByRole("dialog").waitFor({ state: "detached" });
+
+/** Keeps the next such request from the node until the test lets it go. @type {(calls: RegExp) => Promise<import("playwright-core").Route>} */
+export const holdUp = (calls) => new Promise((hold) => page.route(calls, hold, { times: 1 }));
+
 /** @param {string} name */
 export const open = (name) => page.getByRole("navigation", { name: "Pages" }).getByRole("link", { name }).click();
 

@@ -4,8 +4,10 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { backOfficeTests, plantBreaks } from "./back-office.js";
-import { MARKUP, api, base, key, open, page, press, see, sell, signIn, visit } from "./browser.js";
+import { MARKUP, agree, api, base, key, open, page, press, see, sell, signIn, visit } from "./browser.js";
 import { exactlyOnceTests } from "./exactly-once.js";
+import { failureTests } from "./failures.js";
+import { sumTests } from "./sums.js";
 import { trueWordsTests } from "./true-words.js";
 
 test("signing in takes a valid key, and so do the sandbox's controls", async () => {
@@ -28,19 +30,20 @@ test("take a payment, refund some of it and pay the seller out", async () => {
   await plantBreaks();
   await open("Sandbox");
   await press("Make a checkout");
-  await press("Pay");
+  await agree();
   await see("2 entries posted to the ledger");
   await press("Refund");
+  await page.getByRole("combobox", { name: "Seller" }).selectOption("alder-books");
   await page.getByLabel("Amount in USD").fill("5.005");
-  await press("Refund");
-  await see("Write the amount like");
+  await press("Review");
+  await see("is unclear");
   await page.getByLabel("Amount in USD").fill("25.99");
-  await press("Refund");
+  await agree();
   await see("Refund paid for alder-books");
   await page.getByRole("link", { name: "copperleaf" }).first().click();
   await press("Pay out USD");
   await page.getByLabel("Amount in USD").fill("8");
-  await press("Pay out");
+  await agree();
   await see("Closing: $0.30");
   await open("Ledger");
   await see("Balanced");
@@ -54,7 +57,7 @@ test("release a seller's pending funds, find a debt and export the journal", asy
   await page.getByRole("link", { name: "parcel" }).click();
   await see("Sellers' funds");
   await press("Release");
-  await press("Release");
+  await agree();
   await see("$10.00 is released");
   await api("PUT", "/v1/sellers/courier/payouts/all?wait=60", { currency: "USD", amount: 1000 });
   await api("PUT", "/v1/checkouts/parcel/refunds/r?wait=60", { seller: "courier", amount: 250 });
@@ -76,10 +79,10 @@ test("capture part of one leg, and cancel the other", async () => {
   await page.goto(`${base}/#/checkouts/apart`);
   await page.getByRole("button", { name: "Capture leg" }).first().click();
   await page.getByLabel("Amount in USD").fill("4");
-  await press("Capture leg");
+  await agree();
   await see("reduced from $10.00");
   await press("Cancel leg");
-  await press("Cancel leg");
+  await agree();
   await see("Release of the hold of $16.00");
 });
 
@@ -122,7 +125,7 @@ test("find why a checkout is stuck, and re-drive it", async () => {
   await press("Outage");
   await see("Answers nothing at all");
   await press("Make a checkout");
-  await press("Pay");
+  await agree();
   await see("Checkout saved");
   await page.goto(`${base}/#/checkouts?show=stuck&for_s=0`);
   await see("Refunds and payouts");
@@ -138,7 +141,7 @@ test("pass a 3-D Secure challenge, and come back to the checkout", async () => {
   await open("Sandbox");
   await press("Make a checkout");
   await page.getByLabel("Card").selectOption("tok_3ds");
-  await press("Pay");
+  await agree();
   await see("Waiting for the shopper");
   await page.getByRole("link", { name: "Open the challenge" }).click();
   await press("Pass");
@@ -148,6 +151,8 @@ test("pass a 3-D Secure challenge, and come back to the checkout", async () => {
 backOfficeTests();
 exactlyOnceTests();
 trueWordsTests();
+sumTests();
+failureTests();
 
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");
@@ -179,7 +184,7 @@ test("a support key finds an order by its shopper, and gives back all of it", as
   await see(MARKUP);
   await press("Give back all");
   await page.getByLabel("Reason").fill("never came");
-  await press("Give back all");
+  await agree();
   await see("$7.00 refunded");
   await page.getByRole("row").filter({ hasText: "never came" }).filter({ hasText: "desk" }).waitFor();
   assert.equal(await page.getByText("tok_hidden").count(), 0);

@@ -3,7 +3,22 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { api, base, inAnotherTab, otherNode, page, press, see, sell, simulate, until, visit } from "./browser.js";
+import {
+  agree,
+  api,
+  base,
+  closed,
+  holdUp,
+  inAnotherTab,
+  otherNode,
+  page,
+  press,
+  see,
+  sell,
+  simulate,
+  until,
+  visit,
+} from "./browser.js";
 
 /** @param {string} seller */
 const payable = async (seller) => (await api("GET", `/v1/accounts/seller:${seller}:payable?currency=USD`)).balance;
@@ -14,19 +29,17 @@ const refundsOf = async (checkout) => (await api("GET", `/v1/checkouts/${checkou
 /** The next write reaches the node, and its answer doesn't come back. @param {RegExp} calls */
 const loseAnswer = (calls) => page.route(calls, (route) => route.fetch().then(() => route.abort()), { times: 1 });
 
-/** @type {(opener: string, verb: string, amount: string, tab?: typeof page) => Promise<void>} */
-async function send(opener, verb, amount, tab = page) {
+/** @type {(opener: string, amount: string, tab?: typeof page) => Promise<void>} */
+async function send(opener, amount, tab = page) {
   await press(opener, tab);
   await tab.getByLabel("Amount in USD").fill(amount);
-  await press(verb, tab);
+  await agree(tab);
 }
 
-const closed = () => page.getByRole("dialog").waitFor({ state: "detached" });
-
 export function exactlyOnceTests() {
-  for (const { noun, place, opener, verb } of [
-    { noun: "refund", place: "checkouts", opener: "Refund", verb: "Refund" },
-    { noun: "payout", place: "sellers", opener: "Pay out USD", verb: "Pay out" },
+  for (const { noun, place, opener } of [
+    { noun: "refund", place: "checkouts", opener: "Refund" },
+    { noun: "payout", place: "sellers", opener: "Pay out USD" },
   ]) {
     const writes = new RegExp(`/${noun}s/console-.*wait`);
 
@@ -34,13 +47,13 @@ export function exactlyOnceTests() {
       await sell(noun);
       await visit(`${place}/${noun}`);
       await loseAnswer(writes);
-      await send(opener, verb, "3");
+      await send(opener, "3");
       await see(`This ${noun} may have gone through`);
-      await press(verb);
+      await agree();
       await closed();
       assert.equal(await payable(noun), 700);
 
-      await send(opener, verb, "8");
+      await send(opener, "8");
       await page.getByRole("dialog").getByText("only $7.00 is left").waitFor();
       await press("Close");
     });
@@ -51,15 +64,15 @@ export function exactlyOnceTests() {
       const terms = noun === "refund" ? { seller: id } : { currency: "USD" };
       await api("PUT", `/v1/${place}/${id}/${noun}s/console-0a1b2c3d-2?wait=60`, { ...terms, amount: 300 });
       await visit(`${place}/${id}`);
-      await send(opener, verb, "3");
+      await send(opener, "3");
       await see(`An earlier ${noun} of $3.00 was made`);
       await see("Nothing was sent");
       assert.equal(await payable(id), 700);
 
       await page.getByLabel(`This is another ${noun}`).check();
-      await press(verb);
+      await agree();
       await closed();
-      await send(opener, verb, "1");
+      await send(opener, "1");
       await closed();
       assert.equal(await payable(id), 300);
     });
@@ -69,16 +82,16 @@ export function exactlyOnceTests() {
       await sell(id);
       await visit(`${place}/${id}`);
       await loseAnswer(writes);
-      await send(opener, verb, "3");
+      await send(opener, "3");
       await see(`This ${noun} may have gone through`);
       await page.reload();
-      await send(opener, verb, "3");
+      await send(opener, "3");
       await see(`An earlier ${noun} of $3.00 was made`);
       await see("Nothing was sent");
       assert.equal(await payable(id), 700);
 
       await page.getByLabel(`This is another ${noun}`).check();
-      await press(verb);
+      await agree();
       await closed();
       assert.equal(await payable(id), 400);
     });
@@ -99,7 +112,7 @@ export function exactlyOnceTests() {
         }
         const left = await payable(id);
         await visit(`${place}/${id}`);
-        await send(opener, verb, "3");
+        await send(opener, "3");
         await see(others === "fail" ? `An earlier ${noun} of $3.00 was made` : `There are more earlier ${noun}s`);
         await see("Nothing was sent");
         assert.equal(await payable(id), left);
@@ -111,12 +124,11 @@ export function exactlyOnceTests() {
       const id = `${noun}-elsewhere`;
       await sell(id);
       await visit(`${place}/${id}`);
-      /** @type {Promise<import("playwright-core").Route>} */
-      const heldUp = new Promise((hold) => page.route(writes, hold, { times: 1 }));
-      await send(opener, verb, "3");
+      const heldUp = holdUp(writes);
+      await send(opener, "3");
       const first = await heldUp;
       await inAnotherTab(otherNode(), `${place}/${id}`, async (tab) => {
-        await send(opener, verb, "3", tab);
+        await send(opener, "3", tab);
         await tab.getByRole("dialog").waitFor({ state: "detached" });
       });
       await first.continue();
@@ -129,15 +141,15 @@ export function exactlyOnceTests() {
       await sell(id);
       await visit(`${place}/${id}`);
       await loseAnswer(writes);
-      await send(opener, verb, "3");
+      await send(opener, "3");
       await see(`This ${noun} may have gone through`);
       for (const node of [base, otherNode()]) {
         await inAnotherTab(node, `${place}/${id}`, async (tab) => {
-          await send(opener, verb, "3", tab);
+          await send(opener, "3", tab);
           await tab.getByText("Nothing was sent").waitFor();
         });
       }
-      await press(verb);
+      await agree();
       await closed();
       assert.equal(await payable(id), 700);
     });
@@ -147,18 +159,17 @@ export function exactlyOnceTests() {
     await sell("reopened");
     await visit("checkouts/reopened");
     await api("PUT", "/v1/sandbox", { weather: "outage" });
-    /** @type {Promise<import("playwright-core").Route>} */
-    const heldUp = new Promise((hold) => page.route(/refunds\/console-.*wait/, hold, { times: 1 }));
-    await send("Refund", "Refund", "2");
+    const heldUp = holdUp(/refunds\/console-.*wait/);
+    await send("Refund", "2");
     const first = await heldUp;
     const answer = first.fetch();
     await until("/v1/checkouts/reopened", ({ refunded }) => refunded === 200);
     await press("Close");
     await press("Refund");
     await first.fulfill({ response: await answer });
-    await see("Refund of $2.00: saved, and waiting for the gateway");
+    await see("Refund of $2.00 for reopened: saved, and waiting for the gateway");
     await page.getByLabel("Amount in USD").fill("2");
-    await press("Refund");
+    await agree();
     await see("An earlier refund of $2.00 is saved, and waits for the gateway");
     await see("Nothing was sent");
     await press("Close");
@@ -171,15 +182,14 @@ export function exactlyOnceTests() {
       const id = `stalled-${closes}`;
       await sell(id);
       await visit(`sellers/${id}`);
-      /** @type {Promise<import("playwright-core").Route>} */
-      const heldUp = new Promise((hold) => page.route(/payouts\/console-/, hold, { times: 1 }));
-      await send("Pay out USD", "Pay out", "3");
+      const heldUp = holdUp(/payouts\/console-/);
+      await send("Pay out USD", "3");
       const read = await heldUp;
       if (closes) {
         await press("Close");
       }
       await inAnotherTab(base, `sellers/${id}`, async (tab) => {
-        await send("Pay out USD", "Pay out", "3", tab);
+        await send("Pay out USD", "3", tab);
         await tab.getByRole("dialog").waitFor({ state: "detached" });
       });
       await read.abort();
@@ -202,11 +212,11 @@ export function exactlyOnceTests() {
     await visit("sellers/upgraded");
     await page.route("**/v1/session", (route) => route.fulfill({ json: { ...session, history: undefined } }));
     await page.reload();
-    await send("Pay out USD", "Pay out", "3");
+    await send("Pay out USD", "3");
     await see("until every node runs 0.4");
     await page.unroute("**/v1/session");
     await page.reload();
-    await send("Pay out USD", "Pay out", "3");
+    await send("Pay out USD", "3");
     await see("An earlier payout of $3.00 was made");
     await see("Nothing was sent");
     await press("Close");
@@ -226,9 +236,9 @@ export function exactlyOnceTests() {
     await sleep(1000);
     await page.route("**/v1/session", (route) => route.fulfill({ json: { ...session, history: "0a1b2c3d" } }));
     await page.route(/console-0a1b2c3d-1$/, (route) => route.abort(), { times: 1 });
-    await press("Pay out");
+    await agree();
     await see("didn't answer");
-    await press("Pay out");
+    await agree();
     await see("An earlier payout of $3.00 was made");
     await see("Nothing was sent");
     await press("Close");
@@ -240,10 +250,10 @@ export function exactlyOnceTests() {
     await sell("hidden");
     await visit("sellers/hidden");
     await page.evaluate(() => Object.defineProperty(document, "hidden", { value: true, configurable: true }));
-    await send("Pay out USD", "Pay out", "3");
+    await send("Pay out USD", "3");
     await closed();
     await page.reload();
-    await send("Pay out USD", "Pay out", "3");
+    await send("Pay out USD", "3");
     await see("An earlier payout of $3.00 was made");
     await press("Close");
     assert.equal(await payable("hidden"), 700);
@@ -253,7 +263,7 @@ export function exactlyOnceTests() {
     await sell("returned");
     await visit("checkouts/returned");
     await loseAnswer(/refunds\/console-.*wait/);
-    await send("Refund", "Refund", "3");
+    await send("Refund", "3");
     await see("This refund may have gone through");
     await press("Close");
     const { entries } = await until("/v1/checkouts/returned/entries", (all) => all.entries.length === 3);
@@ -269,7 +279,7 @@ export function exactlyOnceTests() {
     await visit("checkouts/all-returned");
     await loseAnswer(/full-refunds\/console-.*wait/);
     await press("Give back all");
-    await press("Give back all");
+    await agree();
     await see("This refund may have gone through");
     await press("Close");
     const { entries } = await until("/v1/checkouts/all-returned/entries", (all) => all.entries.length === 3);
@@ -281,7 +291,7 @@ export function exactlyOnceTests() {
 
     await visit("sellers/all-returned?show=payouts");
     await loseAnswer(/payouts\/console-.*wait/);
-    await send("Pay out USD", "Pay out", "3");
+    await send("Pay out USD", "3");
     await see("This payout may have gone through");
     await press("Close");
     const paid = await until("/v1/sellers/all-returned/statement?currency=USD", (all) =>
@@ -298,12 +308,12 @@ export function exactlyOnceTests() {
     await sell("too-much");
     await visit("checkouts/too-much");
     await loseAnswer(/refunds\/console-.*wait/);
-    await send("Refund", "Refund", "50");
+    await send("Refund", "50");
     await see("This refund may have gone through");
     await page.getByLabel("Amount in USD").fill("5");
-    await press("Refund");
+    await agree();
     await see("An earlier refund of $50.00 failed");
-    await press("Refund");
+    await agree();
     await closed();
     assert.equal(await payable("too-much"), 500);
   });
@@ -315,7 +325,7 @@ export function exactlyOnceTests() {
       await page.getByLabel("Currency").fill("NOK");
       await page.getByLabel("Minimum").fill("0");
       await press("See the total");
-      await press("Pay all sellers");
+      await agree();
     };
     /** @param {string} seller */
     const paid = (seller) => until(`/v1/sellers/${seller}/payouts`, ({ payouts }) => payouts[0]?.status === "paid");
@@ -327,12 +337,13 @@ export function exactlyOnceTests() {
     await see("This run may have gone through");
     await page.unrouteAll();
     await paid("north-1");
+    await until("/v1/payout-runs", ({ runs }) => runs[0].status === "completed");
     await sell("north-2", { currency: "NOK" });
     await page.reload();
     await start();
-    await see(/An earlier run for NOK above NOK\s0\.00 was made/);
+    await see(/An earlier run for NOK above NOK\s0\.00 paid NOK\s10\.00 to 1 seller/);
     await page.getByLabel("This is another run").check();
-    await press("Pay all sellers");
+    await agree();
     await paid("north-2");
   });
 
@@ -347,10 +358,11 @@ export function exactlyOnceTests() {
       .getByRole("button")
       .click();
     await page.getByLabel("Whose difference is it?").selectOption("seller");
+    await page.getByLabel("Reason").fill("theirs");
+    await press("Review");
     await see("The seller disputed is charged $6.00.");
     await simulate("chargeback-reversals", { operation: charged.operations[0].id, amount: 200 });
     await until("/v1/checkouts/disputed", (checkout) => checkout.charged_back === 800);
-    await page.getByLabel("Reason").fill("theirs");
     await press("Resolve");
     await see("The break has changed");
     await press("Close");

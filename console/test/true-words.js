@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { api, base, open, page, press, see, sell, simulate, until, visit } from "./browser.js";
+import { agree, api, base, open, page, press, see, sell, simulate, until, visit } from "./browser.js";
 
 /** @param {string} term */
 async function find(term) {
@@ -50,8 +50,8 @@ export function trueWordsTests() {
     await sell("by-hand", { capture: "manual" }, 0);
     await visit("checkouts/by-hand");
     await press("Capture");
-    await press("Capture checkout");
-    await see(/The checkout is completed|The capture is under way/);
+    await agree();
+    await see(/The checkout by-hand is captured|The capture is under way/);
   });
 
   test("a statement isn't downloaded up to a day that doesn't exist", async () => {

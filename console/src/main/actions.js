@@ -1,44 +1,59 @@
 // Everything that moves money.
 
+/** @import { Field } from "./dialog.js" */
 /** @import { Amount, Checkout, Leg, Refund, Run, Tally, Transfer } from "./types.js" */
+import { minorUnits, spelledOut } from "./amounts.js";
 import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
-import { minorUnits, money, plural, words } from "./format.js";
+import { money, plural, words } from "./format.js";
 import { readHolds } from "./holds.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
-import { leftOf } from "./refunded.js";
+import { leftOf, refundableOf } from "./refunded.js";
+import { followed } from "./toasts.js";
 
 /** Whether to offer a call that needs this scope. The node checks it again. @param {string} scope */
 export const may = (scope) => session.scope === "admin" || session.scope === scope;
 
 const WAIT = "?wait=5";
 
+/** @type {(failed: Transfer, left: () => Promise<Amount>) => Promise<string>} */
+async function whyUnpaid({ currency, reason = "" }, left) {
+  if (["exceeds_captured", "insufficient_funds"].includes(reason)) {
+    return `nothing was paid: only ${money(await left(), currency)} is left`;
+  }
+  return `nothing was paid: ${reason === "held" ? "this seller's payouts are held" : words(reason).toLowerCase()}`;
+}
+
 /**
  * The words for a transfer that is made or under way. One that failed keeps the dialog open.
  *
- * @type {(noun: string, transfer: Transfer, left: () => Promise<Amount>) => Promise<string>}
+ * @type {(subject: string, once: {list: string}, sent: Transfer, why: (failed: Transfer) => Promise<string>) => Promise<string>}
  */
-async function outcome(noun, { amount, currency, status, reason = "" }, left) {
-  if (status === "failed") {
-    const tooMuch = ["exceeds_captured", "insufficient_funds"].includes(reason);
-    const why = reason === "held" ? "this seller's payouts are held" : words(reason).toLowerCase();
-    throw new Error(`nothing was paid: ${tooMuch ? `only ${money(await left(), currency)} is left` : why}`);
-  }
-  return `${noun} of ${money(amount, currency)}: ${status === "pending" ? "saved, and waiting for the gateway" : status}.`;
-}
+const outcome = (subject, { list }, sent, why) =>
+  followed(sent, {
+    subject,
+    path: list + url`/${sent.id}`,
+    isOpen: ({ status }) => status === "pending",
+    outcome: async (now) => {
+      if (now.status === "failed") {
+        throw new Error(await why({ ...now, currency: sent.currency }));
+      }
+      return `${subject}: ${now.status === "pending" ? "saved, and waiting for the gateway" : now.status}.`;
+    },
+  });
+
+/** @type {(id: string) => Promise<Checkout>} */
+const readCheckout = (id) => get(url`/v1/checkouts/${id}`);
 
 /** Only the checkout's list of refunds says so. @type {(saved: Transfer, listed: Refund[]) => boolean} */
 const hasFailedLate = (saved, listed) => listed.some((each) => each.id === saved.id && each.failed_late);
 
 /** @type {(checkout: Checkout, refunds: Refund[]) => void} */
 export function refund({ id, legs, currency }, refunds) {
-  const once = new Once(
-    "refund",
-    url`/v1/checkouts/${id}/refunds`,
-    (saved) => `of ${money(saved.amount, currency)}`,
-    (saved) => (hasFailedLate(saved, refunds) ? "failed later, and the shopper didn't get it" : undefined),
-  );
+  const once = new Once("refund", url`/v1/checkouts/${id}/refunds`, (saved) => `of ${money(saved.amount, currency)}`, {
+    fateOf: (saved) => (hasFailedLate(saved, refunds) ? "failed later, and the shopper didn't get it" : undefined),
+  });
   const sellers = choice(
     "Seller",
     "seller",
@@ -46,25 +61,25 @@ export function refund({ id, legs, currency }, refunds) {
       .filter((leg) => leg.status === "captured")
       .map((leg) => [leg.seller, `${money(leftOf(leg), currency)} left · ${leg.seller}`]),
   );
+  /** @param {Field} field */
+  const amountIn = (field) => minorUnits(field("amount"), currency);
   ask(
     {
       title: `Refund checkout ${id}`,
       lead: "The fee and the tax go back in proportion. A refund can't be undone.",
-      verb: "Refund",
       fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), reasonField()],
+      effect: (field) => ({
+        sum: spelledOut(amountIn(field), currency),
+        text: `goes back to the shopper, from the leg of ${field("seller")}.`,
+        verb: `Refund ${money(amountIn(field), currency)}`,
+      }),
     },
     async (field) => {
-      const [seller, amount, reason] = [field("seller"), field("amount"), field("reason")];
-      const left = async () => {
-        /** @type {Checkout} */
-        const now = await get(url`/v1/checkouts/${id}`);
-        return leftOf(/** @type {Leg} */ (now.legs.find((leg) => leg.seller === seller)));
-      };
-      return outcome(
-        "Refund",
-        await once.send({ seller, amount: minorUnits(amount, currency), refund_reason: reason }, WAIT),
-        left,
-      );
+      const [seller, amount] = [field("seller"), amountIn(field)];
+      const left = async () =>
+        leftOf(/** @type {Leg} */ ((await readCheckout(id)).legs.find((leg) => leg.seller === seller)));
+      const sent = await once.send({ seller, amount, refund_reason: field("reason") }, WAIT);
+      return outcome(`Refund of ${money(amount, currency)} for ${id}`, once, sent, (failed) => whyUnpaid(failed, left));
     },
   );
 }
@@ -72,14 +87,14 @@ export function refund({ id, legs, currency }, refunds) {
 const reasonField = () => input("Reason (optional)", "reason", "", false);
 
 /** @type {(checkout: Checkout, refunds: Refund[]) => void} */
-export function refundAll({ id, currency }, refunds) {
+export function refundAll(checkout, refunds) {
+  const { id, currency } = checkout;
+  const shown = refundableOf(checkout);
   const list = url`/v1/checkouts/${id}/full-refunds`;
   /** @type {Once<Transfer & {refunds: Refund[]}>} */
-  const once = new Once(
-    "refund",
-    list,
-    (saved) => `of all that remained, ${money(saved.amount, currency)},`,
-    (saved) => {
+  const once = new Once("refund", list, (saved) => `of all that remained, ${money(saved.amount, currency)},`, {
+    isListed: false,
+    fateOf: (saved) => {
       if (saved.status === "failed") {
         return "was declined in whole or in part; the list of refunds shows which";
       }
@@ -87,36 +102,72 @@ export function refundAll({ id, currency }, refunds) {
         ? "failed later in whole or in part; the list of refunds shows which"
         : undefined;
     },
-    false,
-  );
+  });
   ask(
     {
       title: `Refund all that remains of ${id}`,
       lead: "Each seller's leg gets a refund of what it has left. That can't be undone.",
-      verb: "Give back all",
       fields: [once.element, reasonField()],
+      effect: {
+        sum: spelledOut(shown, currency),
+        text: "goes back to the shopper.",
+        verb: `Give back ${money(shown, currency)}`,
+      },
     },
     async (field) => {
-      const made = await once.send({ refund_reason: field("reason") }, WAIT);
-      if (made.status === "failed") {
-        throw new Error("the gateway declined some of it; the list of refunds shows which");
+      // Less remains after a lost answer, and the request must then be sent again.
+      const now = refundableOf(await readCheckout(id));
+      if (now > shown) {
+        throw new Error(`nothing was sent, since ${money(now, currency)} remains by now; close this and look again`);
       }
-      return outcome("Refund", { ...made, currency }, async () => 0);
+      const sent = await once.send({ refund_reason: field("reason") }, WAIT);
+      return outcome(
+        `Refund of ${money(sent.amount, currency)} for ${id}`,
+        once,
+        { ...sent, currency },
+        async () => "the gateway declined some or all of it; the list of refunds shows which",
+      );
     },
   );
 }
 
-/** @type {(id: string, action: "capture" | "cancel") => void} */
-export function signal(id, action) {
-  const lead = {
-    capture: "The held funds are taken, and the sellers are credited.",
-    cancel: "The hold is released, and whatever was captured is refunded.",
-  };
-  ask({ title: `${words(action)} checkout ${id}`, lead: lead[action], verb: `${words(action)} checkout` }, async () => {
-    /** @type {Checkout} */
-    const checkout = await call("POST", url`/v1/checkouts/${id}/${action}` + WAIT);
-    return checkout.finished_at ? `The checkout is ${checkout.status}.` : `The ${action} is under way.`;
-  });
+/** @type {(checkout: Checkout, action: "capture" | "cancel") => string} */
+function signaled({ id, status, reason = "", decline_code, finished_at }, action) {
+  if (action === "capture" && status.startsWith("compensat")) {
+    const why = words(reason).toLowerCase() + (decline_code ? `, ${decline_code}` : "");
+    throw new Error(`the capture failed (${why}). The hold is released, and whatever was captured is refunded`);
+  }
+  if (action === "cancel" && status === "completed") {
+    throw new Error("the checkout was completed first, so the shopper is charged; refund it instead");
+  }
+  const done = action === "capture" ? "captured" : "canceled";
+  return finished_at ? `The checkout ${id} is ${done}.` : `The ${action} is under way.`;
+}
+
+/** @type {(checkout: Checkout, action: "capture" | "cancel") => void} */
+export function signal({ id, total, currency }, action) {
+  const title = `${words(action)} checkout ${id}`;
+  const { lead, text, verb } = {
+    capture: {
+      lead: "The held funds are taken, and the sellers are credited.",
+      text: "is charged to the shopper.",
+      verb: `Capture ${money(total, currency)}`,
+    },
+    cancel: {
+      lead: "The hold is released, and whatever was captured is refunded.",
+      text: "stays with the shopper.",
+      verb: `Cancel the sale of ${money(total, currency)}`,
+    },
+  }[action];
+  const path = url`/v1/checkouts/${id}`;
+  ask({ title, lead, effect: { sum: spelledOut(total, currency), text, verb } }, async () =>
+    followed(/** @type {Checkout} */ (await call("POST", `${path}/${action}${WAIT}`)), {
+      subject: title,
+      path,
+      isOpen: ({ status, finished_at }) => !finished_at && (action === "cancel" || status !== "compensating"),
+      outcome: (now) => signaled(now, action),
+    }),
+  );
 }
 
 /** @type {(seller: string, currency: string, payable: string) => void} */
@@ -125,26 +176,43 @@ export function payOut(seller, currency, payable) {
     "payout",
     url`/v1/sellers/${seller}/payouts`,
     (saved) => `of ${money(saved.amount, saved.currency)}`,
-    (saved) =>
-      saved.returned_amount ? `was made, but ${money(saved.returned_amount, saved.currency)} came back` : undefined,
+    {
+      fateOf: (saved) =>
+        saved.returned_amount ? `was made, but ${money(saved.returned_amount, saved.currency)} came back` : undefined,
+    },
   );
   const left = async () => {
     /** @type {{balance: Amount}} */
     const account = await get(url`/v1/accounts/seller:${seller}:payable?currency=${currency}`);
     return account.balance > 0 ? account.balance : 0;
   };
+  /** @param {Field} field */
+  const amountIn = (field) => minorUnits(field("amount"), currency);
   ask(
     {
       title: `Pay out to ${seller}`,
       lead: `${payable} is payable. A payout can't be undone.`,
-      verb: "Pay out",
       fields: [once.element, input(`Amount in ${currency}`, "amount")],
+      effect: (field) => ({
+        sum: spelledOut(amountIn(field), currency),
+        text: `goes to the bank of ${seller}.`,
+        verb: `Pay out ${money(amountIn(field), currency)}`,
+      }),
     },
     async (field) => {
-      const amount = minorUnits(field("amount"), currency);
-      return outcome("Payout", await once.send({ currency, amount }, WAIT), left);
+      const amount = amountIn(field);
+      const sent = await once.send({ currency, amount }, WAIT);
+      return outcome(`Payout of ${money(amount, currency)} to ${seller}`, once, sent, (failed) =>
+        whyUnpaid(failed, left),
+      );
     },
   );
+}
+
+/** @param {Run} run */
+function runFate({ status, paid, currency }) {
+  const sum = `${money(paid?.amount ?? 0, currency)} to ${plural(paid?.count ?? 0, "seller")}`;
+  return { completed: `paid ${sum}`, canceled: `was canceled, having paid ${sum}` }[status] ?? "is still running";
 }
 
 /** Asks for the terms, and then shows what they come to. */
@@ -156,7 +224,7 @@ export function startRun() {
       verb: "See the total",
       fields: [input("Currency", "currency", "USD"), input("Minimum", "minimum", "10")],
     },
-    async (field) => {
+    async (field, isOpen) => {
       const [currency, minimum] = [field("currency").toUpperCase(), field("minimum")];
       const terms = { currency, minimum: minorUnits(minimum, currency, 0) };
       /** @type {{due: Tally, held: Tally}} */
@@ -164,17 +232,25 @@ export function startRun() {
         url`/v1/payout-run-preview?currency=${currency}&minimum=${String(terms.minimum)}`,
       );
       const isAllHeld = (await readHolds()).length > 0;
+      if (!isOpen()) {
+        return;
+      }
       /** @type {Once<Run>} */
       const once = new Once(
         "run",
         "/v1/payout-runs",
         (saved) => `for ${saved.currency} above ${money(saved.minimum, saved.currency)}`,
+        { fateOf: runFate, isAlike: (saved) => saved.currency === currency },
       );
       ask(
         {
           title: `Pay ${money(due.amount, currency)} to ${plural(due.count, "seller")}`,
-          lead: `That is what the balances above ${money(terms.minimum, currency)} come to now. The run pays each as it finds it, and a payout can't be undone.`,
-          verb: "Pay all sellers",
+          lead: "The run pays each balance as it finds it, and a payout can't be undone.",
+          effect: {
+            sum: money(due.amount, currency),
+            text: `is what the balances above ${spelledOut(terms.minimum, currency)} come to now.`,
+            verb: `Pay ${money(due.amount, currency)}`,
+          },
           fields: [
             once.element,
             isAllHeld && notice("warn", "All payouts are held", "The run waits, and pays once that hold is released."),
@@ -186,9 +262,11 @@ export function startRun() {
               ),
           ],
         },
-        async () => {
+        async (_, isStillOpen) => {
           const { id } = await once.send(terms);
-          location.hash = url`#/payouts/${id}`;
+          if (isStillOpen()) {
+            location.hash = url`#/payouts/${id}`;
+          }
           return `The run ${id} has started.`;
         },
       );

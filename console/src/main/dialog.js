@@ -1,34 +1,30 @@
-// Questions to the user, and word of what came of them.
+// Questions to the user. Money moves only by a press of the button that names its sum.
 
 /** @import { Child } from "./dom.js" */
 import { fieldsAround, form, h } from "./dom.js";
 import { sentence } from "./format.js";
 import { button } from "./parts.js";
+import { CHANGED, tellFailure, tellSuccess } from "./toasts.js";
 
-const TOAST_MS = 5000;
+/** @typedef {(name: string) => string} Field */
 
-/** Fired on `window` when the page should be read again at once. */
-export const CHANGED = "tpay-changed";
+/**
+ * @typedef {object} Effect What would be done with money.
+ * @property {string} [sum]
+ * @property {string} text
+ * @property {string} verb for the button
+ */
 
-/** @type {(text: string, failed?: boolean) => void} */
-function toast(text, failed = false) {
-  document.querySelector(".toast")?.remove();
-  const shown = h(failed ? "div.toast.failed" : "div.toast", { role: "status" }, text);
-  document.body.append(shown);
-  setTimeout(() => shown.remove(), TOAST_MS);
-}
-
-/** Runs something that needs no question, and tells how it went. @param {() => Promise<string>} action */
-export async function perform(action) {
-  await action().then(toast, (failure) => toast(sentence(failure), true));
-  dispatchEvent(new Event(CHANGED));
-}
+/**
+ * @typedef {{title: string, lead: string, fields?: Child} & ({verb: string} | {effect: Effect | ((field: Field) => Effect)})} Question
+ *   An effect that depends on the fields is shown in a step of its own, and throws if they can't be read.
+ */
 
 /** @type {(label: string, name: string, value?: string, required?: boolean) => Element} */
 export const input = (label, name, value, required = true) =>
   h("label.field", {}, label, h("input", { name, value, required, autocomplete: "off" }));
 
-/** @type {(label: string, name: string, labels: [value: string, label: string][], chosen?: string) => Element} */
+/** Of several, none is chosen for the user. @type {(label: string, name: string, labels: [value: string, label: string][], chosen?: string) => Element} */
 export const choice = (label, name, labels, chosen) =>
   h(
     "label.field",
@@ -36,7 +32,8 @@ export const choice = (label, name, labels, chosen) =>
     label,
     h(
       "select",
-      { name },
+      { name, required: true },
+      chosen === undefined && labels.length > 1 && h("option", { value: "" }, "Choose…"),
       labels.map(([value, text]) => h("option", { value, selected: value === chosen }, text)),
     ),
   );
@@ -44,43 +41,100 @@ export const choice = (label, name, labels, chosen) =>
 /**
  * Stays open if the action fails, so that the user can send the same request again.
  *
- * @param {{title: string, lead: string, verb: string, fields?: Child, preview?: (field: (name: string) => string) => string}} question
- *   `preview` says what the fields, as they stand, would do
- * @param {(field: (name: string) => string) => Promise<string | void>} action gives the words for its success, if any
+ * @param {Question} question
+ * @param {(field: Field, isOpen: () => boolean) => Promise<string | void>} action gives the words for its success, if
+ *   any. Once the dialog is closed, it mustn't take the user anywhere
  */
-export function ask({ title, lead, verb, fields, preview }, action) {
+export function ask(question, action) {
+  const { title, lead, fields } = question;
   const dialog = /** @type {HTMLDialogElement} */ (
     h("dialog", { "aria-label": title, onclose: () => dialog.remove() })
   );
   const error = h("p.error", { role: "alert" });
-  const effect = h("p.effect", { "aria-live": "polite" });
-  const confirm = h("button.button.primary", {}, verb);
-  /** @param {(name: string) => string} field */
-  const submit = async (field) => {
-    confirm.toggleAttribute("disabled", true);
+  /** @param {Element} pressed */
+  const run = async (pressed) => {
+    pressed.toggleAttribute("disabled", true);
+    error.textContent = "";
     try {
-      const done = await action(field);
+      const done = await action(fieldsAround(error), () => dialog.open);
       if (done) {
-        toast(done);
+        tellSuccess(done);
       }
       dialog.close();
     } catch (failure) {
       error.textContent = sentence(failure);
+      if (!dialog.open) {
+        tellFailure(title, failure);
+      }
     }
-    confirm.toggleAttribute("disabled", false);
+    pressed.toggleAttribute("disabled", false);
     dispatchEvent(new Event(CHANGED));
   };
-  const buttons = h(
-    "div.actions",
-    {},
-    button("Close", () => dialog.close()),
-    confirm,
-  );
-  dialog.append(form("stack", submit, h("h2", {}, title), h("p.quiet", {}, lead), fields, effect, error, buttons));
-  dialog.onchange = () => (effect.textContent = preview?.(fieldsAround(effect)) ?? "");
-  dialog.dispatchEvent(new Event("change"));
+  const { shown, buttons, submit, edit } =
+    "effect" in question ? withEffect(question.effect, run, error) : withoutEffect(question.verb, run);
+  const close = button("Close", () => dialog.close());
+  const actions = h("div.actions", {}, close, buttons);
+  dialog.append(form("stack", submit, h("h2", {}, title), h("p.quiet", {}, lead), fields, shown, error, actions));
+  dialog.addEventListener("input", () => edit?.());
   // A question belongs to the page that asked it.
   addEventListener("hashchange", () => dialog.close(), { once: true });
   document.body.append(dialog);
   dialog.showModal();
+}
+
+/** @typedef {{shown?: Element, buttons: Element[], submit: () => unknown, edit?: () => unknown}} Controls */
+
+/** @type {(verb: string, run: (pressed: Element) => unknown) => Controls} */
+function withoutEffect(verb, run) {
+  const confirm = h("button.button.primary", {}, verb);
+  return { buttons: [confirm], submit: () => run(confirm) };
+}
+
+/**
+ * The button that pays doesn't submit the form and is never given the focus, so Enter in a field can't reach it. Nor can
+ * the second half of a double click.
+ *
+ * @type {(effect: Effect | ((field: Field) => Effect), run: (pressed: Element) => unknown, error: Element) => Controls}
+ */
+function withEffect(effect, run, error) {
+  const shown = /** @type {HTMLElement} */ (h("div.effect", { role: "status" }));
+  const review = h("button.button.primary", {}, "Review");
+  const confirm = /** @type {HTMLButtonElement} */ (
+    button(
+      "",
+      (event) => /** @type {MouseEvent} */ (event).detail < 2 && confirm.form?.reportValidity() && run(confirm),
+      "primary",
+    )
+  );
+  const current = () => (typeof effect === "function" ? effect(fieldsAround(shown)) : effect);
+  let agreed = "";
+  /** @param {Effect} [next] */
+  const show = (next) => {
+    agreed = next ? JSON.stringify(next) : "";
+    shown.replaceChildren(...(next ? [h("strong", {}, next.sum), h("p", {}, next.text)] : []));
+    confirm.textContent = next?.verb ?? "";
+    confirm.toggleAttribute("hidden", !next);
+    review.toggleAttribute("hidden", Boolean(next));
+  };
+  const submit = () => {
+    try {
+      show(current());
+      error.textContent = "";
+      shown.tabIndex = -1;
+      shown.focus();
+    } catch (failure) {
+      error.textContent = sentence(failure);
+    }
+  };
+  const edit = () => {
+    try {
+      if (JSON.stringify(current()) !== agreed) {
+        show();
+      }
+    } catch {
+      show();
+    }
+  };
+  show(typeof effect === "function" ? undefined : effect);
+  return { shown, buttons: [review, confirm], submit, edit };
 }

@@ -29,29 +29,51 @@ export function h(selector, attributes = {}, ...children) {
   return element;
 }
 
+/** Says which thing an element stands for. @type {(key: string, element: Element) => Element} */
+export function keyed(key, element) {
+  element.setAttribute("data-key", key);
+  return element;
+}
+
+/** What a node stands for. Those with no `data-key` are told apart by their order. @param {Node} node */
+const keyOf = (node) => `${node.nodeName} ${(node instanceof Element && node.getAttribute("data-key")) || ""}`;
+
 /**
  * Makes the children of `shown` equal to those of `wanted`. It keeps the nodes that it can, so that a page that
- * refreshes itself doesn't take away the focus, the selection or what is being typed.
+ * refreshes itself doesn't take away the focus, the selection or what is being typed. A node is kept only for the
+ * thing that it stood for, or Enter would act on whatever row took its place.
  *
  * @param {Element} shown
  * @param {Element} wanted
  */
 export function patch(shown, wanted) {
-  const children = [...wanted.childNodes];
-  children.forEach((next, index) => {
-    const old = shown.childNodes[index];
-    if (!old) {
-      shown.append(next);
-    } else if (old.nodeName !== next.nodeName) {
-      old.replaceWith(next);
-    } else if (old instanceof Element && next instanceof Element) {
+  const spare = Map.groupBy(shown.childNodes, keyOf);
+  const children = [...wanted.childNodes].map((next) => {
+    const old = spare.get(keyOf(next))?.shift();
+    if (old instanceof Element && next instanceof Element) {
       copyAttributes(old, next);
       patch(old, next);
-    } else if (old.nodeValue !== next.nodeValue) {
+    } else if (old && old.nodeValue !== next.nodeValue) {
       old.nodeValue = next.nodeValue;
     }
+    return old ?? next;
   });
-  [...shown.childNodes].slice(children.length).forEach((extra) => extra.remove());
+  [...spare.values()].flat().forEach((extra) => extra.remove());
+  // A node that is moved loses the focus, so the others go round the one that has it.
+  const pivot = children.findIndex((child) => child.contains(document.activeElement));
+  children.slice(pivot + 1).forEach((child, index, rest) => {
+    const before = rest[index - 1] ?? children[pivot];
+    const place = before ? before.nextSibling : shown.firstChild;
+    if (child !== place) {
+      shown.insertBefore(child, place);
+    }
+  });
+  for (let index = pivot - 1; index >= 0; index--) {
+    const [child, after] = /** @type {[Node, Node]} */ ([children[index], children[index + 1]]);
+    if (child.nextSibling !== after) {
+      shown.insertBefore(child, after);
+    }
+  }
 }
 
 /** @type {(shown: Element, wanted: Element) => void} */

@@ -4,10 +4,9 @@
 import { session } from "./api.js";
 
 const LOCALE = "en-US";
-const MAX_AMOUNT = 999_999_999_999;
 
 /** @param {string} currency */
-const digitsOf = (currency) => session.minor_digits[currency.toUpperCase()] ?? 2;
+export const digitsOf = (currency) => session.minor_digits[currency.toUpperCase()] ?? 2;
 
 /** Exact at any size, since it never divides. @type {(amount: Amount, currency: string, signed?: boolean) => string} */
 export function money(amount, currency, signed = false) {
@@ -23,20 +22,6 @@ export function money(amount, currency, signed = false) {
 
 /** The code to show beside an amount, unless `money` already spells it out. @param {string} currency */
 export const codeOf = (currency) => (money(0, currency).includes(currency) ? "" : currency);
-
-/** Turns `12.50` into minor units. @type {(text: string, currency: string, least?: number) => number} */
-export function minorUnits(text, currency, least = 1) {
-  const digits = digitsOf(currency);
-  const [, whole, fraction = ""] = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? [];
-  const amount = Number(whole + fraction.padEnd(digits, "0"));
-  if (whole === undefined || fraction.length > digits || amount > MAX_AMOUNT) {
-    throw new Error(`write the amount like ${(1250).toFixed(digits)}, with no separators and at most 12 digits`);
-  }
-  if (amount < least) {
-    throw new Error(`the amount must be at least ${money(least, currency)}`);
-  }
-  return amount;
-}
 
 /** @param {number} value */
 export const count = (value) => value.toLocaleString(LOCALE);

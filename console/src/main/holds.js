@@ -4,6 +4,7 @@
 import { may } from "./actions.js";
 import { call, get, url } from "./api.js";
 import { ask, input } from "./dialog.js";
+import { keyed } from "./dom.js";
 import { time } from "./format.js";
 import { newId } from "./once.js";
 import { button, notice } from "./parts.js";
@@ -55,10 +56,13 @@ export const holdButton = (seller) =>
 /** @param {Hold[]} holds */
 export const holdNotices = (holds) =>
   holds.map((hold) =>
-    notice(
-      "warn",
-      hold.seller ? "This seller's payouts are held" : "All payouts are held",
-      `${hold.reason} · by the key ${hold.key}, ${time(hold.created_at)} UTC`,
-      may("finance") && button("Release the hold", () => release(hold)),
+    keyed(
+      `${hold.seller}/${hold.id}`,
+      notice(
+        "warn",
+        hold.seller ? "This seller's payouts are held" : "All payouts are held",
+        `${hold.reason} · by the key ${hold.key}, ${time(hold.created_at)} UTC`,
+        may("finance") && button("Release the hold", () => release(hold)),
+      ),
     ),
   );

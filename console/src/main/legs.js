@@ -1,40 +1,82 @@
 // Capturing and canceling one leg of a manual checkout.
 
+/** @import { Field } from "./dialog.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Checkout, Leg, Timeline } from "./types.js" */
 import { may } from "./actions.js";
+import { minorUnits, spelledOut } from "./amounts.js";
 import { call, url } from "./api.js";
 import { ask, input } from "./dialog.js";
 import { h } from "./dom.js";
-import { minorUnits, money } from "./format.js";
+import { money } from "./format.js";
 import { button } from "./parts.js";
+import { followed } from "./toasts.js";
 
 const ALONE = "The other legs must then be captured or canceled one by one.";
 
-/** @type {(checkout: Checkout, seller: string) => string} */
-const outcome = ({ legs }, seller) => `The leg of ${seller} is ${legs.find((leg) => leg.seller === seller)?.status}.`;
+/** @type {(subject: string, answer: Checkout, seller: string, wanted: "captured" | "canceled") => Promise<string>} */
+function outcome(subject, answer, seller, wanted) {
+  /** @param {Checkout} checkout */
+  const legIn = ({ legs }) => /** @type {Leg} */ (legs.find((leg) => leg.seller === seller));
+  /** @param {Checkout} checkout */
+  const isOpen = (checkout) => !checkout.finished_at && ["pending", "capturing"].includes(legIn(checkout).status);
+  return followed(answer, {
+    subject,
+    path: url`/v1/checkouts/${answer.id}`,
+    isOpen,
+    outcome: (now) => {
+      const { status, decline_code } = legIn(now);
+      if (status !== wanted && !isOpen(now)) {
+        throw new Error(`the leg wasn't ${wanted}: it is ${status}${decline_code ? ` (${decline_code})` : ""}`);
+      }
+      return `The leg of ${seller} is ${status}.`;
+    },
+  });
+}
 
 /** @type {(checkout: Checkout, leg: Leg) => void} */
 function capture({ id, currency }, { seller, amount }) {
+  const title = `Capture the leg of ${seller}`;
+  /** @param {Field} field */
+  const amountIn = (field) => minorUnits(field("amount"), currency);
   ask(
     {
-      title: `Capture the leg of ${seller}`,
+      title,
       lead: `A leg is captured once, for up to ${money(amount, currency)}. Fee and tax shrink in proportion. ${ALONE}`,
-      verb: "Capture leg",
       fields: [input(`Amount in ${currency}`, "amount")],
+      effect: (field) => ({
+        sum: spelledOut(amountIn(field), currency),
+        text: `is charged to the shopper, of the ${money(amount, currency)} that was ordered.`,
+        verb: `Capture ${money(amountIn(field), currency)}`,
+      }),
     },
     async (field) => {
-      const body = { amount: minorUnits(field("amount"), currency) };
-      return outcome(await call("POST", url`/v1/checkouts/${id}/legs/${seller}/capture?wait=5`, body), seller);
+      const path = url`/v1/checkouts/${id}/legs/${seller}/capture?wait=5`;
+      return outcome(`${title} in ${id}`, await call("POST", path, { amount: amountIn(field) }), seller, "captured");
     },
   );
 }
 
 /** @type {(checkout: Checkout, leg: Leg) => void} */
-function cancel({ id }, { seller }) {
+function cancel({ id, currency }, { seller, amount }) {
+  const title = `Cancel the leg of ${seller}`;
   ask(
-    { title: `Cancel the leg of ${seller}`, lead: `It can't be captured afterwards. ${ALONE}`, verb: "Cancel leg" },
-    async () => outcome(await call("POST", url`/v1/checkouts/${id}/legs/${seller}/cancel`), seller),
+    {
+      title,
+      lead: `It can't be captured afterwards. ${ALONE}`,
+      effect: {
+        sum: spelledOut(amount, currency),
+        text: "stays with the shopper.",
+        verb: `Cancel the sale of ${money(amount, currency)}`,
+      },
+    },
+    async () =>
+      outcome(
+        `${title} in ${id}`,
+        await call("POST", url`/v1/checkouts/${id}/legs/${seller}/cancel`),
+        seller,
+        "canceled",
+      ),
   );
 }
 

@@ -4,7 +4,6 @@
 /** @import { IconName } from "./icons.js" */
 /** @import { Place } from "./types.js" */
 import { Problem, session, signOut } from "./api.js";
-import { CHANGED } from "./dialog.js";
 import { form, h, patch } from "./dom.js";
 import { sentence, words } from "./format.js";
 import { icon } from "./icons.js";
@@ -23,6 +22,7 @@ import { sellerPage, sellersPage } from "./pages/sellers.js";
 import { button, empty, notice } from "./parts.js";
 import { takePulse } from "./pulse.js";
 import { requireSession } from "./sign-in.js";
+import { CHANGED, toasts } from "./toasts.js";
 
 /** @typedef {{name: IconName, everyMs: number, show: (place: Place) => Promise<Child[]>}} Page */
 
@@ -123,7 +123,11 @@ function navigate() {
 /** @param {(name: string) => string} field */
 async function find(field) {
   finder.value = "";
-  location.hash = await placeOf(field("id"));
+  const from = location.hash;
+  const place = await placeOf(field("id"));
+  if (location.hash === from) {
+    location.hash = place;
+  }
 }
 
 document.body.replaceChildren(
@@ -152,6 +156,7 @@ document.body.replaceChildren(
     trouble,
     content,
   ),
+  toasts,
 );
 
 addEventListener("hashchange", navigate);

@@ -14,7 +14,7 @@ const MAX_SHOWN = 3;
 const NUMBERED = /^console-([0-9a-f]{8})-([0-9]+)$/;
 
 /** @param {{status: string}} saved */
-const mayHavePaid = ({ status }) => status !== "failed";
+const mayHavePaid = ({ status }) => !["failed", "canceled"].includes(status);
 
 /** @param {string} prefix */
 export function newId(prefix) {
@@ -47,10 +47,13 @@ export class Once {
    * @param {string} noun
    * @param {string} list the path that an id is added to
    * @param {(saved: T) => string} describe its terms, as in "of $5.00"
-   * @param {(saved: T) => string | undefined} [fateOf] where its status doesn't tell it all
-   * @param {boolean} [isListed] false only if a second request can't repeat the first one's money
+   * @param {object} [rules]
+   * @param {(saved: T) => string | undefined} [rules.fateOf] where its status doesn't tell it all
+   * @param {(saved: T) => boolean} [rules.isAlike] false for one that this request can't be a repeat of
+   * @param {boolean} [rules.isListed] false only if a second request can't repeat the first one's money
    */
-  constructor(noun, list, describe, fateOf = () => undefined, isListed = true) {
+  constructor(noun, list, describe, { fateOf = () => undefined, isAlike = () => true, isListed = true } = {}) {
+    this.isAlike = isAlike;
     this.isListed = isListed;
     this.fateOf = fateOf;
     this.noun = noun;
@@ -132,7 +135,7 @@ export class Once {
     const oldest = Math.max(0, Math.min(this.#answered, last - MAX_SHOWN)) + 1;
     for (let number = last; number >= oldest && found.filter(mayHavePaid).length <= MAX_SHOWN; number--) {
       const saved = await this.#find(number);
-      if (saved && (number > this.#answered || saved.status === "pending")) {
+      if (saved && this.isAlike(saved) && (number > this.#answered || saved.status === "pending")) {
         found.push(saved);
       }
     }
@@ -146,7 +149,11 @@ export class Once {
     }
     const last = await this.#lastUsed();
     const inDoubt = await this.#leftInDoubtByRelease03();
-    const earlier = [...inDoubt, ...(await this.#unansweredUpTo(last)), ...(await this.#unansweredBeforeRestore())];
+    const earlier = [
+      ...inDoubt,
+      ...(await this.#unansweredUpTo(last)),
+      ...(await this.#unansweredBeforeRestore()),
+    ].filter(this.isAlike);
     const made = earlier.filter(mayHavePaid);
     const failed = earlier.filter((saved) => !mayHavePaid(saved));
     this.#another = made.length > 0 ? /** @type {HTMLInputElement} */ (h("input", { type: "checkbox" })) : undefined;
@@ -221,6 +228,7 @@ export class Once {
   /** @returns {Promise<never>} */
   async #refuseAfterOther() {
     await this.#catchUp();
-    throw new Error(`this ${this.noun} wasn't made, since another came first; see above what became of that`);
+    const next = this.element.hasChildNodes() ? "see above what became of that" : "send it again";
+    throw new Error(`this ${this.noun} wasn't made, since another came first; ${next}`);
   }
 }

@@ -45,7 +45,7 @@ export const sellerLink = (id, currency) => h("a.id", { href: url`#/sellers/${id
 
 /** @type {(label: string, onclick: (event: Event) => unknown, kind?: string, disabled?: boolean) => Element} */
 export const button = (label, onclick, kind = "", disabled = false) =>
-  h(`button.button.${kind}`, { type: "button", onclick, disabled }, label);
+  h(`button.button.${kind}`, { type: "button", onclick, disabled, "data-key": label }, label);
 
 /** @type {(title: Child, lead: Child, ...actions: Child[]) => Element} */
 export const heading = (title, lead, ...actions) =>
@@ -88,6 +88,9 @@ export const tabs = (current, hrefs) =>
     Object.entries(hrefs).map(([label, href]) => h("a", { href, "aria-current": label === current && "page" }, label)),
   );
 
+/** The fields that say which thing a row is about, and don't change. */
+const IDENTITY = ["id", "name", "account", "checkout", "seller", "currency"];
+
 /**
  * @template T
  * @param {T[]} rows
@@ -102,7 +105,7 @@ export function table(rows, columns, ifEmpty) {
   const lines = rows.map((row) =>
     h(
       "tr",
-      {},
+      { "data-key": JSON.stringify(row, IDENTITY) },
       columns.map(([title, cell, kind = ""]) => h(`td.${kind}`, { "data-title": title }, cell(row) || null)),
     ),
   );

@@ -23,6 +23,10 @@ export const totalOf = ({ status, legs }) =>
 /** @param {Leg} leg */
 export const leftOf = (leg) => Math.max(0, (leg.capture ?? leg).amount - (leg.refunded ?? 0) - (leg.charged_back ?? 0));
 
+/** What a full refund would give back. @param {Checkout} checkout */
+export const refundableOf = ({ legs }) =>
+  legs.filter((leg) => leg.status === "captured").reduce((sum, leg) => sum + leftOf(leg), 0);
+
 /** The leg's refunds that the gateway has yet to pay. @type {(leg: Leg, refunds: Refund[]) => number} */
 export const waitingOf = (leg, refunds) =>
   refunds

@@ -2,10 +2,11 @@
 
 /** @import { Break } from "../types.js" */
 import { may } from "../actions.js";
+import { minorUnits } from "../amounts.js";
 import { call, url } from "../api.js";
 import { ask, choice, input } from "../dialog.js";
 import { h } from "../dom.js";
-import { minorUnits, money, time, words } from "../format.js";
+import { money, time, words } from "../format.js";
 import { badge, button, checkoutLink, code, empty, facts, quiet, sellerLink, table } from "../parts.js";
 
 /** @type {[string, string][]} */
@@ -33,7 +34,11 @@ function effect(surplus, resolution, seller) {
 /** For a row whose own amount can't be read. @type {(field: (name: string) => string) => Break["gateway"]} */
 function moneyTyped(field) {
   const currency = field("currency").toUpperCase();
-  return field("amount") ? { currency, amount: minorUnits(field("amount"), currency) } : undefined;
+  const hasMoved = field("direction") !== "none";
+  if (hasMoved !== Boolean(field("amount"))) {
+    throw new Error(hasMoved ? "give the currency and the amount that moved" : "give no amount if no money moved");
+  }
+  return hasMoved ? { currency, amount: minorUnits(field("amount"), currency) } : undefined;
 }
 
 /** An unknown row has no surplus until someone says which way it went. @type {(open: Break, direction: string) => Break["surplus"]} */
@@ -55,7 +60,6 @@ function resolve(open) {
     {
       title: `Resolve break ${id}`,
       lead: `${words(cause)}. A new entry moves the difference out of the suspense account, and can't be undone.`,
-      verb: "Resolve",
       fields: [
         facts({ "At the gateway": amount(open.gateway), "In the ledger": amount(open.ledger), "The row": open.detail }),
         cause === "unknown_row" && choice("What did it do at the gateway?", "direction", DIRECTIONS),
@@ -64,10 +68,13 @@ function resolve(open) {
         choice("Whose difference is it?", "resolution", bearers),
         input("Reason", "note"),
       ],
-      preview: (field) =>
-        lacksMoney && field("direction") !== "none"
-          ? "The platform keeps or writes off the amount that you give."
-          : effect(surplusOf(open, field("direction")), field("resolution"), seller),
+      effect: (field) => {
+        const surplus = surplusOf(
+          { ...open, gateway: lacksMoney ? moneyTyped(field) : open.gateway },
+          field("direction"),
+        );
+        return { text: effect(surplus, field("resolution"), seller), verb: "Resolve" };
+      },
     },
     async (field) => {
       await call("POST", url`/v1/reconciliation/breaks/${id}/resolve`, {
@@ -75,7 +82,7 @@ function resolve(open) {
         note: field("note"),
         version: open.version,
         direction: field("direction") || undefined,
-        ...moneyTyped(field),
+        ...(lacksMoney && moneyTyped(field)),
       });
       return `The break ${id} is resolved.`;
     },

@@ -2,12 +2,12 @@
 /** @import { Entry, Leg, Place, Refund, Timeline } from "../types.js" */
 import { may, refund, refundAll, signal } from "../actions.js";
 import { Problem, call, get, session, url } from "../api.js";
-import { perform } from "../dialog.js";
 import { h } from "../dom.js";
 import { codeOf, duration, money, sentence, time, words } from "../format.js";
 import { legActions } from "../legs.js";
 import { badge, button, code, facts, heading, name, notice, quiet, section, sellerLink, table } from "../parts.js";
-import { isDropped, leftOf, totalOf, waitingOf, withLateFailures } from "../refunded.js";
+import { isDropped, leftOf, refundableOf, totalOf, waitingOf, withLateFailures } from "../refunded.js";
+import { perform } from "../toasts.js";
 import { CAUSES } from "./checkouts.js";
 import { pendingOfCheckout } from "./pending.js";
 import { labels, readRefunds, refundsSection } from "./refunds.js";
@@ -19,7 +19,7 @@ const ENTRIES_WAIT_MS = 1500;
 
 /** @param {string} id */
 const redrive = (id) =>
-  perform(async () => {
+  perform(`Re-drive checkout ${id}`, async () => {
     await call("POST", url`/v1/checkouts/${id}/redrive`);
     return "Its waiting calls are being retried now, under the same keys.";
   });
@@ -118,13 +118,13 @@ function postings(entries) {
 /** @type {(checkout: Timeline, refunds: Refund[]) => Child} */
 const actions = (checkout, refunds) =>
   (may("checkout") || may("support")) && [
-    !checkout.per_leg && checkout.times_out_at && button("Cancel", () => signal(checkout.id, "cancel")),
+    !checkout.per_leg && checkout.times_out_at && button("Cancel", () => signal(checkout, "cancel")),
     !checkout.per_leg &&
       checkout.phase === "held" &&
       may("checkout") &&
-      button("Capture", () => signal(checkout.id, "capture"), "primary"),
+      button("Capture", () => signal(checkout, "capture"), "primary"),
     (checkout.status === "completed" || (checkout.per_leg && checkout.legs.some((leg) => leg.status === "captured"))) &&
-      checkout.legs.some((leg) => leg.status === "captured" && leftOf(leg) > 0) &&
+      refundableOf(checkout) > 0 &&
       h(
         "div.actions",
         {},

@@ -3,6 +3,7 @@
 /** @import { Child } from "../dom.js" */
 /** @import { Debt, Entry, Funds, Leg, Paged, Place, Timeline } from "../types.js" */
 import { may } from "../actions.js";
+import { spelledOut } from "../amounts.js";
 import { call, get, search, url } from "../api.js";
 import { ask } from "../dialog.js";
 import { money, time } from "../format.js";
@@ -16,7 +17,11 @@ const release = ({ checkout, seller, amount, currency }) =>
     {
       title: `Release ${money(amount, currency)} to ${seller}`,
       lead: "It can then be paid out. A release can't be undone.",
-      verb: "Release",
+      effect: {
+        sum: spelledOut(amount, currency),
+        text: `becomes payable to ${seller}.`,
+        verb: `Release ${money(amount, currency)}`,
+      },
     },
     async () => {
       /** @type {Funds} */

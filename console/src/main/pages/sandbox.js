@@ -1,14 +1,17 @@
 // The controls that only the cluster of `tpay up` has.
 
+/** @import { Field } from "../dialog.js" */
 /** @import { Cluster, Sandbox } from "../types.js" */
 import { may } from "../actions.js";
 import { newId } from "../once.js";
+import { minorUnits } from "../amounts.js";
 import { call, get, session, url } from "../api.js";
-import { ask, choice, input, perform } from "../dialog.js";
+import { ask, choice, input } from "../dialog.js";
 import { h } from "../dom.js";
-import { minorUnits, plural, words } from "../format.js";
+import { money, plural, words } from "../format.js";
 import { badge, button, heading, notice, quiet } from "../parts.js";
 import { takePulse } from "../pulse.js";
+import { perform } from "../toasts.js";
 import { backlogChart, checkoutChart, requestChart, warnings } from "./overview.js";
 
 const RATES = [0, 10, 50, 200];
@@ -41,24 +44,33 @@ const SURPRISES = {
   breaks: "Plant feed errors",
 };
 
+/** @param {Field} field */
+const legsIn = (field) =>
+  ["alder-books", "copperleaf"].map((seller) => {
+    const amount = minorUnits(field(seller), "USD");
+    return { seller, amount, fee: Math.floor(amount / 10), tax: Math.floor((amount * 7) / 100) };
+  });
+
 function makeCheckout() {
   const id = newId("order");
   ask(
     {
       title: "Make a checkout",
       lead: "One shopper pays two sellers, with a fee of 10% and tax of 7%.",
-      verb: "Pay",
+      effect: (field) => {
+        const sum = money(
+          legsIn(field).reduce((total, leg) => total + leg.amount, 0),
+          "USD",
+        );
+        return { sum, text: "is charged to a simulated card.", verb: `Pay ${sum}` };
+      },
       fields: [
-        choice("Card", "card", CARDS),
+        choice("Card", "card", CARDS, "tok_visa"),
         input("USD for alder-books", "alder-books", "25.99"),
         input("USD for copperleaf", "copperleaf", "10.00"),
       ],
     },
-    async (field) => {
-      const legs = ["alder-books", "copperleaf"].map((seller) => {
-        const amount = minorUnits(field(seller), "USD");
-        return { seller, amount, fee: Math.floor(amount / 10), tax: Math.floor((amount * 7) / 100) };
-      });
+    async (field, isOpen) => {
       await call("PUT", url`/v1/checkouts/${id}?wait=1`, {
         shopper: "you",
         currency: "USD",
@@ -67,16 +79,19 @@ function makeCheckout() {
           field("card") === "tok_3ds"
             ? { return_url: location.origin + location.pathname + url`#/checkouts/${id}` }
             : undefined,
-        legs,
+        legs: legsIn(field),
       });
-      location.hash = url`#/checkouts/${id}`;
+      if (isOpen()) {
+        location.hash = url`#/checkouts/${id}`;
+      }
       return "The checkout is saved.";
     },
   );
 }
 
 /** @type {(body: object, done: string) => () => Promise<void>} */
-const change = (body, done) => () => perform(() => call("PUT", "/v1/sandbox", body).then(() => done));
+const change = (body, done) => () =>
+  perform("Change the sandbox", () => call("PUT", "/v1/sandbox", body).then(() => done));
 
 /** @type {(label: string, chosen: boolean, onclick: () => unknown) => Element} */
 const option = (label, chosen, onclick) =>
@@ -135,7 +150,7 @@ export async function sandboxPage() {
   );
   const surprises = Object.entries(SURPRISES).map(([kind, label]) =>
     button(label, () =>
-      perform(() =>
+      perform(label, () =>
         call("POST", "/v1/sandbox/surprises", { kind }).then(() => "Done. Reconciliation will find it in the feed."),
       ),
     ),

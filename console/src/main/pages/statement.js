@@ -2,11 +2,11 @@
 
 /** @import { Place, Statement } from "../types.js" */
 import { Problem, get, search, url } from "../api.js";
-import { perform } from "../dialog.js";
 import { downloadCsv } from "../download.js";
 import { fieldsAround, form, h } from "../dom.js";
 import { count, money, sentence, time, words } from "../format.js";
 import { button, checkoutLink, empty, here, pager, quiet, table } from "../parts.js";
+import { perform } from "../toasts.js";
 
 /** @typedef {{currency: string, from: string, to: string}} Range A day that is left open is empty. */
 
@@ -44,7 +44,7 @@ function toolbar(seller, range, fault) {
     const field = fieldsAround(event.target);
     const typed = { ...range, from: field("from"), to: field("to") };
     apply(field);
-    return isBackwards(typed) || perform(() => download(seller, typed));
+    return isBackwards(typed) || perform(`Download the statement of ${seller}`, () => download(seller, typed));
   };
   return form(
     "toolbar",
