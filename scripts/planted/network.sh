@@ -7,4 +7,3 @@ plant dead-relay-kept dead-relay route/RelayMonitor 'return nowMs - answeredPing
 plant slow-relay-kept slow-relay route/RelayMonitor 'SLOW_MARGIN_MS = 30' 'SLOW_MARGIN_MS = 30_000'
 plant no-detour cut-relay route/Relay 'detour == null' true
 plant relay-poses-as-sender dead-relay route/Relay 'owner.recipient.accept(sender, carried);' 'owner.recipient.accept(from, carried);'
-plant relays-too-soon relay-upgrade route/Relay 'featureLevel().atLeast(FeatureLevel.V0_3)' 'isFounded()'

@@ -19,14 +19,3 @@ plant pending-is-not-made early-captures gateway/InFlightCall '-> onPending(oper
   '-> { if (call().isBarred()) onDecided(new GatewayResult.Decided(false, ""), answered); else onPending(operation); }'
 plant spare-capture-kept early-captures gateway/SpareHold 'checkout.order().manualCapture()' true
 
-# A completion that is shown before it commits.
-plant show-before-proposal early-completions leader/OutboxRelay 'leader.propose(posted);' 'leader.later(100, () -> leader.propose(posted));'
-plant successor-reads-at-once early-completions leader/CheckoutLeader '? completions.isUnconfirmed(find.key())' '? false'
-plant successor-writes-at-once early-completions leader/CheckoutLeader 'completions.isUnconfirmed(id)' false
-plant feed-skips-inherited early-completions leader/EarlyCompletions \
-  'inherited.isEmpty() || loop.nowMs() >= inheritedUntilMs' true 'proposed, inherited.isEmpty()' 'proposed, true'
-plant feed-skips-proposed early-completions leader/EarlyCompletions 'awaitingCommit.getFirst().commits <= committed' true
-plant complete-on-one-sale early-completions leader/EarlyCompletions 'salesLeft = checkout.unposted()' 'salesLeft = 1'
-plant early-version early-completions checkout/Checkout 'completed.version = version + 1' 'completed.version = version + 2'
-plant finish-time-moves early-completions checkout/Orchestrator 'context.timeless()' context
-plant shown-early-at-0.4 lost-acknowledgement leader/EarlyCompletions 'if (!isEnabled()) {' 'if (false) {'

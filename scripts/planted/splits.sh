@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # Who owns an id.
-plant split-no-pause split-ambush split/SplitRole 'pause(lastEntryBefore(child));' ''
+plant split-no-pause split-ambush split/SplitRole 'pause(Stint.lastEntryBeforeSplit(leader, child));' ''
 plant split-stale-read split-story leader/CheckoutLeader 'redirect(Subjects.of(query))' 'redirect(null)'
 plant split-stale-write split-story leader/CheckoutLeader 'redirect(Subjects.of(command))' 'redirect(null)'
 plant split-forgets-refunds split-story split/HistoryPiece 'case Stored.BREAK, Stored.BREAK_INDEX -> true;' 'case Stored.BREAK, Stored.BREAK_INDEX -> true; case Stored.REFUNDABLE -> false;'

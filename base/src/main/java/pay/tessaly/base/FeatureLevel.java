@@ -15,8 +15,20 @@ public enum FeatureLevel {
     private static final List<FeatureLevel> ALL = List.of(values());
     public static final FeatureLevel LATEST = ALL.getLast();
 
+    /** The oldest level that this build serves at, or shares a cluster with. It only replays the logs of earlier ones. */
+    public static final FeatureLevel FLOOR = V0_4;
+
     public boolean atLeast(FeatureLevel other) {
         return compareTo(other) >= 0;
+    }
+
+    /** The oldest level that a build of this level serves at. Only a simulated node plays a build below {@link #FLOOR}. */
+    public FeatureLevel floor() {
+        return atLeast(FLOOR) ? FLOOR : this;
+    }
+
+    public FeatureLevel orLater(FeatureLevel other) {
+        return atLeast(other) ? this : other;
     }
 
     /** How it is stored. It is also the version of the files and of the protocol between nodes at this level. */

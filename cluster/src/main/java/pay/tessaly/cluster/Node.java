@@ -115,6 +115,8 @@ public final class Node {
                         placement -> reactors.getFirst().loop().execute(() -> membership.offer(placement)))
                 : new VersionedStateMachine(
                         stateMachines.create(reactor, shard, history),
+                        shard.id(),
+                        config.newestLevel().floor(),
                         () -> view.placement().featureLevel());
         shared = new Replicas.Shared(
                 self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure, lineage);

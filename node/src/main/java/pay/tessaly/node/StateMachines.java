@@ -14,6 +14,7 @@ import pay.tessaly.engine.leader.LedgerDuties;
 import pay.tessaly.engine.leader.LedgerLeader;
 import pay.tessaly.engine.leader.ReplicatedSagas;
 import pay.tessaly.engine.leader.ShardContext;
+import pay.tessaly.engine.legacy.InheritedOutbox;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplittableShard;
@@ -53,7 +54,13 @@ final class StateMachines {
         var sagas = new ReplicatedSagas(orchestrator, leader -> new CheckoutLeader(site, leader, orchestrator));
         var extended = new ExtendedStateMachine(
                 sagas, extensions.apply(new CheckoutBooks(orchestrator, sagas::effects)), sagas::carryOutEffects);
-        return new SplittableShard(site.reactor(), site.shard(), site.history(), orchestrator, extended);
+        return new SplittableShard(
+                site.reactor(),
+                site.shard(),
+                site.history(),
+                orchestrator,
+                extended,
+                leader -> new InheritedOutbox(site, leader, orchestrator.outbox()));
     }
 
     private record BackOffice(RunDriver runs, Verifier verifier) implements LedgerDuties {

@@ -6,12 +6,10 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.api.reconcile.LateFactCallbacks;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.gateway.References;
-import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -45,26 +43,19 @@ public record CallbackRoute(CallbackSecrets secrets) {
         Runnable bookLateFact = () -> LateFactCallbacks.take(exchange, operation, ref, () -> exchange.respond(TAKEN));
         if (operation.isLateFact()) {
             bookLateFact.run();
-        } else if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)
-                && RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE) {
-            // Without its fingerprint it is logged unasked, and might settle a call that waits for a search.
-            exchange.respond(TAKEN);
         } else if (operation.gatewayResult() instanceof GatewayResult.Decided decided) {
             exchange.write(
                     exchange.placement().owner(ShardKinds.of(ref), ref.owner()),
-                    settling(exchange, decided.toOutcome(ref), operation),
+                    settling(decided.toOutcome(ref), operation),
                     _ -> bookLateFact.run());
         } else {
             exchange.respond(TAKEN);
         }
     }
 
-    /** The leader compares the operation with its call. Those of release 0.2 can't, and would log the fingerprint. */
-    private static Command settling(Exchange exchange, Outcome outcome, GatewayOperation operation) {
-        Command settle = Command.settle(outcome.readableAt(exchange.placement().featureLevel()));
-        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
-            return settle;
-        }
+    /** The leader compares the operation with its call.  */
+    private static Command settling(Outcome outcome, GatewayOperation operation) {
+        Command settle = Command.settle(outcome);
         long fingerprint = operation.fingerprint();
         return out -> {
             settle.write(out);

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -14,11 +13,9 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.backup.BackupHold;
-import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Metric;
@@ -176,17 +173,11 @@ public final class EventsExtension implements StateMachineExtension {
 
         @Override
         public Reply answer(Decoder query) {
-            return answer(EventQuery.read(query), true);
-        }
-
-        @Override
-        public void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
-            EventQuery asked = EventQuery.read(query);
-            barrier.await(reply, caughtUp -> reply.accept(Answer.ok(answer(asked, caughtUp)::writeReply)));
+            return answer(EventQuery.read(query));
         }
 
         /** What a child has copied is no event of its own. */
-        private Reply page(long position, int limit, boolean caughtUp) {
+        private Reply page(long position, int limit) {
             Ownership ownership = extension.ownership;
             EventPage page = ownership.isFilling()
                     ? new EventPage(List.of(), position, false)
@@ -194,23 +185,21 @@ public final class EventsExtension implements StateMachineExtension {
             return page == null
                     ? Verdict.BAD_CURSOR
                     : Reply.of(out -> {
-                        new EventPage(page.events(), page.next(), page.more() || !caughtUp).write(out);
+                        page.write(out);
                         Kin.of(ownership).write(out);
                     });
         }
 
-        private EventsEnd endOfEvents(boolean caughtUp) {
+        private EventsEnd endOfEvents() {
             Ownership ownership = extension.ownership;
-            boolean vouches =
-                    caughtUp && extension.reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_4);
-            return new EventsEnd(
-                    ownership.isFilling() ? 0 : extension.history.end(), vouches ? Kin.of(ownership) : null);
+
+            return new EventsEnd(ownership.isFilling() ? 0 : extension.history.end(), Kin.of(ownership));
         }
 
-        private Reply answer(EventQuery query, boolean caughtUp) {
+        private Reply answer(EventQuery query) {
             return switch (query) {
-                case EventQuery.From(long position, int limit) -> page(position, limit, caughtUp);
-                case EventQuery.End() -> Reply.of(endOfEvents(caughtUp));
+                case EventQuery.From(long position, int limit) -> page(position, limit);
+                case EventQuery.End() -> Reply.of(endOfEvents());
                 case EventQuery.Deliveries() ->
                     Reply.of(out -> out.list(
                             deliveries.values(),

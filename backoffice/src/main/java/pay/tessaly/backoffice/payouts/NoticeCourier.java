@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -44,11 +43,7 @@ final class NoticeCourier {
             takenByAll = Math.min(takenByAll, taken);
             if (taken < notices.last() && asked.add(shard.id())) {
                 List<FinanceCommand> lacking = notices.after(taken);
-                if (placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
-                    send(shard.id(), new FinanceCommand.Notify(lacking), notices.last());
-                } else {
-                    send(shard.id(), lacking.getFirst(), taken + 1);
-                }
+                send(shard.id(), new FinanceCommand.Notify(lacking), notices.last());
             }
         }
         while (proposed < takenByAll) {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -61,7 +60,7 @@ final class FailureCourier implements Matching.OtherShards {
 
     /** Tells the shards of their ids of the failures that are booked here. A new leader may repeat the last ones. */
     void tick() {
-        if (!state.books().level().atLeast(FeatureLevel.V0_4) || reactor.loop().nowMs() < dueMs) {
+        if (reactor.loop().nowMs() < dueMs) {
             return;
         }
         if (untold.isEmpty()) {
@@ -93,9 +92,6 @@ final class FailureCourier implements Matching.OtherShards {
     /** The answer to another shard's notice that can't be taken now, or null. */
     @Nullable
     Answer refusalOfNotice() {
-        if (!state.books().level().atLeast(FeatureLevel.V0_4)) {
-            return Answer.unavailable("the shard has yet to be upgraded");
-        }
         return backup.isHolding() ? Answer.unavailable("a backup is taking the shards' images") : null;
     }
 

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -47,9 +46,9 @@ final class FeedSource {
 
     /** @param then gets null if the reader didn't answer */
     void fetch(boolean subtree, String feed, long afterSeq, Consumer<@Nullable FeedBatch> then) {
-        boolean hasRelays = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+
         askRelay(
-                hasRelays && shard != reader ? RelayTree.parentOf(shard) : RelayTree.READER,
+                shard != reader ? RelayTree.parentOf(shard) : RelayTree.READER,
                 new ReconcileQuery.RelayedRows(gateway, shard, subtree, feed, afterSeq),
                 then);
     }

@@ -19,7 +19,6 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
-import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
@@ -187,7 +186,7 @@ final class Reconciler implements StateMachineExtension.Duty {
         boolean awaits = state.breaks().series() != series
                 && !RecoveryStage.of(placement).hasResumed()
                 && !ownership().isFilling();
-        if (awaits && !proposedSeries && state.books().level().atLeast(FeatureLevel.V0_4)) {
+        if (awaits && !proposedSeries) {
             proposedSeries = true;
             propose(new ReconcileCommand.StartSeries(series));
         }
@@ -311,7 +310,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     }
 
     @Override
-    public void read(Decoder in, ReadBarrier barrier, Consumer<Answer> reply) {
+    public void read(Decoder in, Consumer<Answer> reply) {
         followSplits();
         ReconcileQuery query = ReconcileQuery.read(in);
         Answer refusal = switch (query) {
@@ -391,7 +390,7 @@ final class Reconciler implements StateMachineExtension.Duty {
                 matching.cursors().stream()
                         .map(cursor -> new ShardStatus.Feed(cursor.takenSeq, cursor.problem))
                         .toList(),
-                state.books().level().atLeast(FeatureLevel.V0_4) ? besideFeeds() : List.of());
+                besideFeeds());
     }
 
     /** Returns whether more is left. */

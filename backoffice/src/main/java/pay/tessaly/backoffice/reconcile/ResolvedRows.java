@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.ReconcileCommand;
@@ -64,7 +63,7 @@ final class ResolvedRows {
 
     /** Whether a row may still count beside its failure. */
     boolean isPairing() {
-        return !unpaired.isEmpty() && state.books().level().atLeast(FeatureLevel.V0_4);
+        return !unpaired.isEmpty();
     }
 
     void pair(Consumer<ReconcileCommand> propose) {

@@ -11,7 +11,6 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.backup.BackupHold;
-import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -122,23 +121,13 @@ public final class SearchExtension implements StateMachineExtension {
             });
         }
 
-        /** A result shows a status, which mustn't be older than one that a client has seen. */
         @Override
-        public void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
+        public void read(Decoder query, Consumer<Answer> reply) {
             SearchQuery asked = SearchQuery.read(query);
             Answer elsewhere = asked.term().field() == Term.Field.REFUNDS_OF
                     ? Redirect.ifNeeded(shard.ownership(), shardId, asked.term().text())
                     : null;
-            if (elsewhere != null) {
-                reply.accept(elsewhere);
-                return;
-            }
-            barrier.await(
-                    reply,
-                    caughtUp -> reply.accept(
-                            caughtUp && isEnabled()
-                                    ? Answer.ok(answer(asked)::writeReply)
-                                    : Answer.unavailable("a shard has just changed its leader, or is being upgraded")));
+            reply.accept(elsewhere != null ? elsewhere : Answer.ok(answer(asked)::writeReply));
         }
 
         @Override

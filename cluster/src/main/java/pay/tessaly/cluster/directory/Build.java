@@ -12,8 +12,10 @@ import pay.tessaly.base.FeatureLevel;
  * @param requires the oldest build that it talks to
  */
 public record Build(FeatureLevel supports, FeatureLevel requires) implements Encodable {
-    /** Release 0.2 says nothing. Nor does a node that hasn't been heard. */
-    static final Build UNKNOWN = new Build(FeatureLevel.V0_2, FeatureLevel.V0_2);
+    /** All that is known of a member that this build doesn't hear: it is turned away if it is below the floor. */
+    Build atFloor() {
+        return new Build(supports.floor(), supports.floor());
+    }
 
     /** What holds for both. */
     Build and(Build other) {
@@ -28,8 +30,6 @@ public record Build(FeatureLevel supports, FeatureLevel requires) implements Enc
     }
 
     static Build read(Decoder in) {
-        return in.remaining() == 0
-                ? UNKNOWN
-                : new Build(FeatureLevel.sharedWith(in.number()), FeatureLevel.of(in.number()));
+        return new Build(FeatureLevel.sharedWith(in.number()), FeatureLevel.of(in.number()));
     }
 }

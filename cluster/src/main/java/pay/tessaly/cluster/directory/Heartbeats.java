@@ -56,7 +56,9 @@ final class Heartbeats {
                     leaving.getAsBoolean(),
                     leadersDigest,
                     List.copyOf(reactor.view().replicas().values()),
-                    new Build(newestLevel, reactor.view().placement().level().required()),
+                    new Build(
+                            newestLevel,
+                            reactor.view().placement().level().required().orLater(newestLevel.floor())),
                     reactor.view().health().report(),
                     mayJoin);
             long askedMs = reactor.loop().nowMs();

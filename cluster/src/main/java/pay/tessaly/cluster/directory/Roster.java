@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,9 +129,9 @@ final class Roster implements Health {
         return null;
     }
 
-    Build buildOf(String node) {
+    Optional<Build> buildOf(String node) {
         Heard last = heard.get(node);
-        return last != null && of(node).isAlive() ? last.heartbeat.build() : Build.UNKNOWN;
+        return last != null && of(node).isAlive() ? Optional.of(last.heartbeat.build()) : Optional.empty();
     }
 
     /** The last heartbeat of each live node, oldest first. */

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Change;
@@ -111,10 +110,8 @@ final class Supervisor implements LeaderRole {
 
     /** A node that was removed and forgotten stays out until someone starts it again. */
     private boolean isShutOut(DirectoryQuery.Heartbeat heartbeat) {
-        Placement now = directory.placement();
         return !heartbeat.mayJoin()
-                && now.member(heartbeat.member().name()) == null
-                && now.level().required().atLeast(FeatureLevel.V0_4);
+                && directory.placement().member(heartbeat.member().name()) == null;
     }
 
     /** A new leader mustn't take a node for silent only because it hasn't heard from it yet. */
@@ -167,13 +164,16 @@ final class Supervisor implements LeaderRole {
         }
     }
 
-    /** A member that is down holds the level, since it may return with its old build. */
+    /** A member that is down holds the level, since it may return with its old build. It can't hold it below the floor. */
     private ClusterLevel nextLevel(Placement next) {
-        Build all = next.members().stream()
-                .map(member -> roster.buildOf(member.name()))
+        List<Build> heard = next.members().stream()
+                .flatMap(member -> roster.buildOf(member.name()).stream())
+                .toList();
+        return heard.stream()
                 .reduce(Build::and)
-                .orElseThrow();
-        return next.level().next(all.supports(), all.requires());
+                .map(all -> heard.size() == next.members().size() ? all : all.atFloor())
+                .map(all -> next.level().next(all.supports(), all.requires()))
+                .orElse(next.level());
     }
 
     private Collection<Member> members(Placement now, List<Shard> shards) {

@@ -30,6 +30,11 @@ public interface StateMachine extends Encodable {
 
     void load(Decoder image);
 
-    /** This replica now leads, and has applied all that earlier leaders committed. */
+    /** This replica now leads, has applied all that earlier leaders committed, and is at {@link FeatureLevel#FLOOR} or above. */
     LeaderRole lead(Leader leader);
+
+    /** Comes before {@link #lead} while the shard is below that level, and serves nobody. */
+    default OldWork finishOldWork(Leader leader) {
+        return OldWork.NONE;
+    }
 }

@@ -12,13 +12,22 @@ import pay.tessaly.cluster.route.Answer;
 /**
  * Gives a shard a feature level of its own, which follows the cluster's by an entry in its log. So every replica, and
  * every replay, changes its rules between the same two commands. The level is the first thing in the image.
+ *
+ * <p>A shard below the floor serves nobody, and its own role starts only once it has risen. So only {@code apply} and the
+ * stored forms need to know of earlier levels.
  */
 public final class VersionedStateMachine implements StateMachine {
     private final StateMachine stateMachine;
     private final Supplier<FeatureLevel> clusterLevel;
+    private final FeatureLevel floor;
+    private final Answer sendAgain;
     private FeatureLevel level = FeatureLevel.V0_2;
+    private @Nullable Upgrading role;
 
-    public VersionedStateMachine(StateMachine stateMachine, Supplier<FeatureLevel> clusterLevel) {
+    public VersionedStateMachine(
+            StateMachine stateMachine, int shard, FeatureLevel floor, Supplier<FeatureLevel> clusterLevel) {
+        this.floor = floor;
+        sendAgain = new Answer.Moved(shard);
         this.stateMachine = stateMachine;
         this.clusterLevel = clusterLevel;
     }
@@ -34,6 +43,9 @@ public final class VersionedStateMachine implements StateMachine {
             stateMachine.apply(command, timeMs, result);
         } else {
             upgrade(marked);
+            if (role != null) {
+                role.startAtFloor();
+            }
         }
     }
 
@@ -58,25 +70,45 @@ public final class VersionedStateMachine implements StateMachine {
 
     @Override
     public LeaderRole lead(Leader leader) {
-        return new Upgrading(leader);
+        role = new Upgrading(leader);
+        return role;
     }
 
     private final class Upgrading implements LeaderRole {
         private final Leader leader;
-        private final LeaderRole leaderRole;
+        private OldWork oldWork;
+        private @Nullable LeaderRole leaderRole;
         private FeatureLevel proposed = level;
 
         Upgrading(Leader leader) {
             this.leader = leader;
+            oldWork = level.atLeast(floor) ? OldWork.NONE : stateMachine.finishOldWork(leader);
             followCluster();
-            leaderRole = stateMachine.lead(leader);
+            startAtFloor();
         }
 
+        /** Old work comes before the entry, since the next leader can tell only by the level that it is done. */
         private void followCluster() {
-            if (!proposed.atLeast(clusterLevel.get())) {
+            if (oldWork.proceed() && !proposed.atLeast(clusterLevel.get())) {
                 proposed = clusterLevel.get();
                 leader.propose(proposed::writeMark);
             }
+        }
+
+        void startAtFloor() {
+            if (leaderRole == null && level.atLeast(floor)) {
+                oldWork.end();
+                oldWork = OldWork.NONE;
+                leaderRole = stateMachine.lead(leader);
+            }
+        }
+
+        /** Every new shard passes here for one commit, which its callers sit out. */
+        private Answer belowFloor() {
+            return proposed.atLeast(floor)
+                    ? sendAgain
+                    : Answer.unavailable(
+                            "the shard is being upgraded, for which the directory and the ledger must be up");
         }
 
         @Override
@@ -84,28 +116,40 @@ public final class VersionedStateMachine implements StateMachine {
             if (FeatureLevel.readMark(command) != FeatureLevel.V0_2) {
                 throw new MalformedException("only a shard's leader raises its feature level");
             }
-            return leaderRole.screen(command, logged);
+            return leaderRole == null ? belowFloor() : leaderRole.screen(command, logged);
         }
 
         @Override
         public void read(Decoder query, Consumer<Answer> reply) {
-            leaderRole.read(query, reply);
+            if (leaderRole == null) {
+                reply.accept(belowFloor());
+            } else {
+                leaderRole.read(query, reply);
+            }
         }
 
         @Override
         public void committed(long waitedMs, long tookMs) {
-            leaderRole.committed(waitedMs, tookMs);
+            if (leaderRole != null) {
+                leaderRole.committed(waitedMs, tookMs);
+            }
         }
 
         @Override
         public void tick() {
             followCluster();
-            leaderRole.tick();
+            if (leaderRole != null) {
+                leaderRole.tick();
+            }
         }
 
         @Override
         public void end() {
-            leaderRole.end();
+            role = null;
+            oldWork.end();
+            if (leaderRole != null) {
+                leaderRole.end();
+            }
         }
     }
 }

@@ -3,13 +3,12 @@ package pay.tessaly.engine.extension;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.money.saga.Ownership;
 
 /**
- * Who owns the ids, as a node that asks all shards believes. It goes in front of the query, from level V0_4 on, and a
+ * Who owns the ids, as a node that asks all shards believes. It goes in front of the query, and a
  * shard that knows better refuses. Otherwise ids that are changing hands would be in no answer, or in two.
  *
  * @param shards how many working shards the caller knows
@@ -20,9 +19,6 @@ public record Coverage(int shards, List<Integer> filling) {
 
     /** The query, for any of this placement's shards. */
     public static Encodable of(Placement placement, Encodable query) {
-        if (!placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
-            return query;
-        }
         List<Integer> filling = placement.splits().all().stream()
                 .filter(split -> split.stage() == Split.Stage.FILLING)
                 .map(Split::child)

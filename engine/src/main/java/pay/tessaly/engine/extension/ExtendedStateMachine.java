@@ -97,8 +97,7 @@ public record ExtendedStateMachine(StateMachine main, List<StateMachineExtension
                 Coverage.read(query);
             }
             if (isForExtension(query)) {
-                pick(duties, query)
-                        .read(query, main instanceof ReadBarrier barrier ? barrier : ReadBarrier.NONE, reply);
+                pick(duties, query).read(query, reply);
             } else {
                 main.read(query, reply);
             }

@@ -33,8 +33,7 @@ public interface StateMachineExtension extends Encodable {
             return null;
         }
 
-        /** @param barrier for a query that must see every outcome that a client has seen */
-        default void read(Decoder query, ReadBarrier barrier, Consumer<Answer> reply) {
+        default void read(Decoder query, Consumer<Answer> reply) {
             reply.accept(Answer.ok(answer(query)::writeReply));
         }
 

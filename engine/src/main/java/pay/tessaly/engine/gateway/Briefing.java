@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
@@ -31,20 +30,16 @@ public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
         MAY_HAVE_RUN,
         /** None that this cluster sent has run. */
         NONE_OF_OURS,
-        /** Nobody's has run, and the gateway is rejecting them. Since V0_4. */
+        /** Nobody's has run, and the gateway is rejecting them.  */
         ALL_REJECTED,
-        /** Nobody's has run: none was sent, or the gateway was too busy for each. Since V0_4. */
+        /** Nobody's has run: none was sent, or the gateway was too busy for each.  */
         NONE,
-        /** Nobody's has run, unless it is one of those that the note marks. Since V0_4. */
+        /** Nobody's has run, unless it is one of those that the note marks.  */
         ONLY_MARKED;
 
         /** That stays true whatever the receiver has sent since. */
         boolean rulesOutAll() {
             return this == ALL_REJECTED || this == NONE;
-        }
-
-        FeatureLevel since() {
-            return this == MAY_HAVE_RUN || this == NONE_OF_OURS ? FeatureLevel.V0_3 : FeatureLevel.V0_4;
         }
 
         private static final List<Copies> ALL = List.of(values());
@@ -90,7 +85,7 @@ public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
         }
     }
 
-    /** The gateway has rejected the marked copy, or was too busy for it. That is true for ever, so any leader may take it. Since V0_4. */
+    /** The gateway has rejected the marked copy, or was too busy for it. That is true for ever, so any leader may take it.  */
     public record Refusal(OperationRef ref, long mark) implements Encodable {
         @Override
         public void write(Encoder out) {

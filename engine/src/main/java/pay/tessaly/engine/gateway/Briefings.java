@@ -118,7 +118,6 @@ public final class Briefings {
             AtomicInteger awaited) {
         List<Briefing.Note> notes = Stream.concat(
                         held.values().stream(), open.stream().map(this::noteOn).filter(Objects::nonNull))
-                .filter(note -> dispatcher.level().atLeast(note.copies().since()))
                 .sorted(Comparator.comparing(note -> note.copies() == Briefing.Copies.NONE))
                 .limit(Briefing.MAX_NOTES)
                 .toList();

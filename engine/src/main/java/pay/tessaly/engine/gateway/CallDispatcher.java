@@ -227,7 +227,7 @@ public final class CallDispatcher {
         saga.forEachOpenCall(call -> {
             InFlightCall inFlightCall = find(call.ref());
             if (inFlightCall != null) {
-                calls.add(inFlightCall.progress().readableAt(level.get()));
+                calls.add(inFlightCall.progress());
             }
         });
         return calls;
@@ -271,7 +271,7 @@ public final class CallDispatcher {
         }
         if (!gatherer.take(inFlightCall, outcome) && (ended || !inFlightCall.isOver())) {
             gatherer.release(inFlightCall);
-            commit(Command.settle(outcome.readableAt(level.get())));
+            commit(Command.settle(outcome));
         }
     }
 

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.metrics.Meters.CallResult;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -67,19 +66,6 @@ public record CallProgress(
 
     public boolean outcomeUnknown() {
         return doubt != Doubt.NONE;
-    }
-
-    /** Release 0.2 knows no mismatch, and only whether there is doubt. */
-    CallProgress readableAt(FeatureLevel level) {
-        return level.atLeast(FeatureLevel.V0_3)
-                ? this
-                : new CallProgress(
-                        ref,
-                        activity,
-                        requests,
-                        lastResult == CallResult.MISMATCH ? CallResult.ERROR : lastResult,
-                        outcomeUnknown() ? Doubt.NO_OUTCOME : Doubt.NONE,
-                        pauseLeftMs);
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 
 /**
@@ -99,7 +98,7 @@ final class GatewayIdentity {
      *
      * @param offers whether it is this node's turn to look for a setting that the cluster lacks
      */
-    void attend(Map<String, String> settings, FeatureLevel level, boolean offers) {
+    void attend(Map<String, String> settings, boolean offers) {
         String mark = settings.get(markSetting(place));
         String reference = settings.get(firstReference.setting());
         boolean settled = mark == null
@@ -109,11 +108,11 @@ final class GatewayIdentity {
             if (++probes == SILENT_PROBES_FOR_OUTAGE) {
                 changed.run();
             }
-            feed.read(0, FIRST_ROWS, rows -> onPage(rows, settings, level), _ -> onFailure());
+            feed.read(0, FIRST_ROWS, rows -> onPage(rows, settings), _ -> onFailure());
         }
     }
 
-    private void onPage(Iterator<Settlements.Row> rows, Map<String, String> settings, FeatureLevel level) {
+    private void onPage(Iterator<Settlements.Row> rows, Map<String, String> settings) {
         String mark = settings.get(markSetting(place));
         String recorded = settings.get(firstReference.setting());
         String first;
@@ -121,9 +120,7 @@ final class GatewayIdentity {
         try {
             Settlements.Row row = rows.hasNext() ? rows.next() : null;
             reference = row == null ? "" : firstReference(row, rows);
-            // An older node gets no mark from some rows that aren't understood, and would take ours for another feed's.
-            boolean mayMarkAny = mark != null || level.atLeast(FeatureLevel.V0_4);
-            first = row != null && (mayMarkAny || !row.movement().type().isUnknown()) ? row.mark() : "";
+            first = row == null ? "" : row.mark();
         } catch (Settlements.Unfinished _) {
             onFailure();
             return;
@@ -138,7 +135,7 @@ final class GatewayIdentity {
         answers++;
         keySuspect = false;
         if (mark == null) {
-            judgeByAddress(first, settings, level);
+            judgeByAddress(first, settings);
             if (proved && recorded == null && !reference.isEmpty()) {
                 configure.accept(firstReference.setting(), reference);
             }
@@ -180,12 +177,12 @@ final class GatewayIdentity {
         return row.seq() + " " + row.reference();
     }
 
-    private void judgeByAddress(String first, Map<String, String> settings, FeatureLevel level) {
+    private void judgeByAddress(String first, Map<String, String> settings) {
         String answeredAt = settings.get(addressSetting(place));
         String expected = answeredAt == null ? clusterSettings.founded(settings).get(place) : answeredAt;
         if (!address.equals(expected)) {
-            // An older node records no address, so it may be using the founder's.
-            if (answeredAt == null && answers >= ANSWERS_BEFORE_CLAIM && level.atLeast(FeatureLevel.V0_3)) {
+
+            if (answeredAt == null && answers >= ANSWERS_BEFORE_CLAIM) {
                 configure.accept(addressSetting(place), address);
             }
             conclude("no payment has settled at %s yet, so nothing shows that --gateway %s is the same gateway"

@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.placement.Member;
@@ -106,7 +105,7 @@ public final class GatewayWatch {
                     agreedMs / 1000);
         }
         boolean offers = offers(reactor);
-        identities.forEach(identity -> identity.attend(settings, placement.featureLevel(), offers));
+        identities.forEach(identity -> identity.attend(settings, offers));
         ticked = true;
     }
 
@@ -138,15 +137,11 @@ public final class GatewayWatch {
         }
     }
 
-    /** From V0_4 on, the changes take effect together, and only while the settings under the prefix are as they were read. */
+    /** The changes take effect together, and only while the settings under the prefix are as they were read. */
     static void revise(Reactor reactor, Placement read, String prefix, Map<String, String> changes) {
-        if (read.featureLevel().atLeast(FeatureLevel.V0_4)) {
-            var command = new DirectoryCommand.Revise(
-                    reactor.loop().random().nextLong(), prefix, read.settingsUnder(prefix), changes);
-            reactor.router().write(Shard.DIRECTORY_ID, command, _ -> {});
-        } else {
-            changes.forEach((name, value) -> configure(reactor, name, value));
-        }
+        var command = new DirectoryCommand.Revise(
+                reactor.loop().random().nextLong(), prefix, read.settingsUnder(prefix), changes);
+        reactor.router().write(Shard.DIRECTORY_ID, command, _ -> {});
     }
 
     /** Whether it is this node's turn to write a setting that any node could. */

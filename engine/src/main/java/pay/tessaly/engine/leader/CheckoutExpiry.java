@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.BackgroundPace;
@@ -139,7 +138,7 @@ final class CheckoutExpiry {
         if (!expired.isEmpty()) {
             voidSome();
         }
-        if (!listedUnparked && orchestrator.level().atLeast(FeatureLevel.V0_3)) {
+        if (!listedUnparked) {
             listedUnparked = true;
             unparked.addAll(orchestrator.undecidedCheckouts());
         }
@@ -203,7 +202,6 @@ final class CheckoutExpiry {
         leader.later(STEP_EVERY_MS, this::step);
     }
 
-    /** Their index is empty below V0_4. */
     private boolean mayWakeChallenges() {
         return orchestrator.parkedHolds().nextDueMs(true) <= loop.wallMs()
                 && shoppers.unreadCount() < MAX_UNREAD
@@ -212,9 +210,9 @@ final class CheckoutExpiry {
 
     /** Their index also has the challenges that were parked below V0_4, so it can't ignore the reads altogether. */
     private boolean mayWakeHolds() {
-        int mostUnread = orchestrator.level().atLeast(FeatureLevel.V0_4) ? MAX_UNVOIDED : MAX_UNREAD;
+
         return orchestrator.parkedHolds().nextDueMs(false) <= loop.wallMs()
-                && shoppers.unreadCount() < mostUnread
+                && shoppers.unreadCount() < MAX_UNVOIDED
                 && expired.size() < MAX_UNVOIDED
                 && endingCount() < MAX_ENDING;
     }

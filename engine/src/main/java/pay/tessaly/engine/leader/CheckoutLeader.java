@@ -6,18 +6,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.engine.extension.ReadBarrier;
 import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.SpareHolds;
 import pay.tessaly.engine.gateway.WaitingShoppers;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.metrics.StepSampler;
-import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -36,14 +33,14 @@ import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 
 /** The leader of a checkout shard. It also empties the outbox, and times checkouts out. */
-public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
+public final class CheckoutLeader extends SagaLeader {
     /** These two bound the shard's memory. */
     private static final int MAX_OPEN_CHECKOUTS = 100_000;
 
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
 
     private final Orchestrator orchestrator;
-    private final EarlyCompletions completions;
+
     private final OutboxRelay relay;
     private final Inspector inspector;
     private final EarlyCaptures earlyCaptures;
@@ -62,19 +59,14 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         inspector = new Inspector(orchestrator, dispatcher, recovery, context.history());
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, dispatcher);
-        completions = new EarlyCompletions(context.reactor(), orchestrator, this::completedEarly);
-        relay = new OutboxRelay(context, leader, orchestrator.outbox(), barrier, completions);
+
+        relay = new OutboxRelay(context, leader, orchestrator.outbox(), this);
         shoppers = WaitingShoppers.attach(orchestrator, dispatcher, this::isBeingLookedUp);
         expiry = new CheckoutExpiry(
                 context.reactor().loop(), leader, orchestrator, shoppers, this::isBeingLookedUp, admission::takeSpare);
         steps = new StepSampler(
                 context.scheduler().meters().steps(), context.reactor().loop()::nowMs);
         stopMeasuring = context.scheduler().meters().watch(this::measure);
-    }
-
-    private void completedEarly(String id) {
-        watches.finishedEarly(id);
-        steps.completedEarly(id);
     }
 
     private void measure(Readings readings) {
@@ -149,7 +141,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             case CheckoutCommand.CaptureLeg leg -> screenLeg(leg.id(), leg.seller(), true);
             case CheckoutCommand.Resume(String id) -> {
                 shoppers.shopperReturned(id);
-                yield completions.isUnconfirmed(id) ? EarlyCompletions.UNCONFIRMED : null;
+                yield null;
             }
             case CheckoutCommand.CancelLeg leg -> screenLeg(leg.id(), leg.seller(), false);
             default -> null;
@@ -207,17 +199,13 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
 
     /** One that has a part already is only put on record, or refused. */
     private boolean startsNoPart(CheckoutCommand.RefundAll asked) {
-        return orchestrator.level().atLeast(FeatureLevel.V0_4)
-                && orchestrator.find(asked.checkout()) instanceof Checkout checkout
+        return orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 && FullRefund.partIds(asked, checkout.order()).values().stream()
                         .anyMatch(id -> orchestrator.find(Saga.key(asked.checkout(), id)) != null);
     }
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
     private @Nullable Answer screenSignal(String id, CheckoutCommand.Action action) {
-        if (action == CheckoutCommand.Action.CAPTURE && completions.isUnconfirmed(id)) {
-            return EarlyCompletions.UNCONFIRMED;
-        }
         if (!(orchestrator.find(id) instanceof Checkout checkout
                 && checkout.awaitsCaptureRequest()
                 && checkout.perLeg() == null)) {
@@ -232,9 +220,6 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
 
     /** A repeat gets through, and so does a cancel that leaves the hold in place. */
     private @Nullable Answer screenLeg(String id, String seller, boolean captures) {
-        if (completions.isUnconfirmed(id)) {
-            return EarlyCompletions.UNCONFIRMED;
-        }
         if (!(orchestrator.find(id) instanceof Checkout checkout && checkout.awaitsCallOn(seller))) {
             return null;
         }
@@ -248,7 +233,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
     /** The leader searches for the id, so that the other replicas needn't. */
     private @Nullable Answer screenSubmit(String id, Order order, Encoder logged) {
         if (orchestrator.find(id) != null) {
-            return completions.isUnconfirmed(id) ? EarlyCompletions.UNCONFIRMED : null;
+            return null;
         }
         Answer paused = refusalIfPaused(id);
         Answer refusal = paused != null ? paused : admission.checkout(id, order);
@@ -267,37 +252,9 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         } else if (query instanceof Query.Cut cut
                 && cut.query().leavesOut(orchestrator.ownership().lastHeir())) {
             reply.accept(Answer.unavailable("a shard was split while the backup began"));
-        } else if (query instanceof Query.Inspect || isAboutUnconfirmed(query)) {
-            completions.await(reply, _ -> {
-                if (isAboutUnconfirmed(query)) {
-                    reply.accept(EarlyCompletions.UNCONFIRMED);
-                } else {
-                    super.read(query, reply);
-                }
-            });
         } else {
             super.read(query, reply);
         }
-    }
-
-    private boolean isAboutUnconfirmed(Query query) {
-        if (query instanceof Query.AwaitLeg leg) {
-            return completions.isUnconfirmed(leg.checkout());
-        }
-        return query instanceof Query.Find find
-                ? completions.isUnconfirmed(find.key())
-                : query instanceof Query.Inspect(InspectionQuery.One one) && completions.isUnconfirmed(one.id());
-    }
-
-    @Override
-    public void await(Consumer<Answer> reply, Read read) {
-        completions.await(reply, read);
-    }
-
-    @Override
-    @Nullable
-    Saga findEarly(String key) {
-        return completions.find(key);
     }
 
     @Override
@@ -319,7 +276,6 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
             steps.changed(checkout);
             if (checkout.isFinal()) {
                 inspector.finished(checkout);
-                completions.committed(checkout);
             }
         }
     }
@@ -349,7 +305,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         spareHolds.tick();
         relay.dropPosted();
         relay.pushSoon();
-        completions.release();
+
         expiry.tick();
     }
 
@@ -362,7 +318,7 @@ public final class CheckoutLeader extends SagaLeader implements ReadBarrier {
         super.end();
         relay.end();
         shoppers.end();
-        completions.end();
+
         stopMeasuring.run();
     }
 }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.query.Inspection;
@@ -139,8 +138,6 @@ public final class Inspector {
 
     private Inspection inspectStuck(WaitRank rank) {
         Inspection found = inspect(current(rank.key()));
-        return orchestrator.level().atLeast(FeatureLevel.V0_3)
-                ? new Inspection(found.checkout(), found.calls(), rank.sinceMs())
-                : found;
+        return new Inspection(found.checkout(), found.calls(), rank.sinceMs());
     }
 }

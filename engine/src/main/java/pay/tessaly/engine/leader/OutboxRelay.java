@@ -7,7 +7,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Backoff;
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.engine.backup.BackupBarrier;
+import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Outbox;
@@ -18,7 +18,7 @@ import pay.tessaly.money.saga.Reply;
  * Pushes a checkout shard's outbox to the ledger, with a few batches in flight to each ledger shard. It needs no state of
  * its own to be right: a batch that is sent twice is posted once, and one that comes too early is ignored.
  */
-final class OutboxRelay {
+public final class OutboxRelay {
     private static final int MAX_BATCH_ENTRIES = 2000;
 
     /** Batches in flight to all ledger shards. With few of those, each commit's batch can leave without waiting. */
@@ -32,8 +32,8 @@ final class OutboxRelay {
     private final ShardContext context;
     private final Leader leader;
     private final Outbox outbox;
-    private final BackupBarrier barrier;
-    private final EarlyCompletions completions;
+    private final BackupHold barrier;
+
     private final int[] inFlight;
     private final long[] sentUpTo;
 
@@ -49,9 +49,7 @@ final class OutboxRelay {
     private boolean pushDue;
     private boolean ended;
 
-    OutboxRelay(
-            ShardContext context, Leader leader, Outbox outbox, BackupBarrier barrier, EarlyCompletions completions) {
-        this.completions = completions;
+    public OutboxRelay(ShardContext context, Leader leader, Outbox outbox, BackupHold barrier) {
         this.context = context;
         this.leader = leader;
         this.outbox = outbox;
@@ -66,7 +64,7 @@ final class OutboxRelay {
     }
 
     /** Waits until the whole of the current commit is applied. */
-    void pushSoon() {
+    public void pushSoon() {
         if (!pushDue && outbox.size() > 0) {
             pushDue = true;
             context.reactor().loop().execute(() -> {
@@ -141,16 +139,12 @@ final class OutboxRelay {
 
     private void dropPosted(int ledgerShard) {
         if (postedUpTo[ledgerShard] > droppedUpTo[ledgerShard] && !barrier.isHolding()) {
-            long after = droppedUpTo[ledgerShard];
-            var posted = new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard]);
-            droppedUpTo[ledgerShard] = posted.upTo();
-            leader.propose(posted);
-            // It may let a waiting read of the history go.
-            leader.ifLeading(() -> completions.proposed(posted, after));
+            droppedUpTo[ledgerShard] = postedUpTo[ledgerShard];
+            leader.propose(new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard]));
         }
     }
 
-    void end() {
+    public void end() {
         ended = true;
     }
 }

@@ -3,7 +3,6 @@ package pay.tessaly.engine.leader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
@@ -57,7 +56,7 @@ public abstract class SagaLeader implements LeaderRole, BackupHold {
         admission = new ShardAdmission(
                 reactor.loop(), leader, context.scheduler().capacity(), context.scheduler()::placeOf, this::capReached);
         commits = context.scheduler().meters().steps().commits(context.shard().kind());
-        watches = new Watches(reactor.loop(), sagas, this::findEarly);
+        watches = new Watches(reactor.loop(), sagas);
         dispatcher = new CallDispatcher(
                 context.scheduler(),
                 context.feed(),
@@ -91,12 +90,6 @@ public abstract class SagaLeader implements LeaderRole, BackupHold {
 
     /** Answers the queries that only this kind of shard knows. */
     abstract Reply answer(Query query);
-
-    /** The saga as it is shown ahead of a commit, or null. */
-    @Nullable
-    Saga findEarly(String key) {
-        return null;
-    }
 
     @Override
     public boolean isHolding() {
@@ -261,10 +254,8 @@ public abstract class SagaLeader implements LeaderRole, BackupHold {
     }
 
     private void tellSuccessor(Query query) {
-        if (sagas.level().atLeast(FeatureLevel.V0_3)) {
-            Reactor reactor = context.reactor();
-            reactor.loop().execute(() -> reactor.router().read(context.shard().id(), query, 0, _ -> {}));
-        }
+        Reactor reactor = context.reactor();
+        reactor.loop().execute(() -> reactor.router().read(context.shard().id(), query, 0, _ -> {}));
     }
 
     boolean isReplaying() {

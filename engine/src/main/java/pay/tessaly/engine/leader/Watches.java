@@ -8,9 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -28,27 +26,25 @@ final class Watches {
     private final Loop loop;
     private final Map<String, List<Watch>> byKey = new LinkedHashMap<>();
     private final SagaStateMachine sagas;
-    private final Function<String, @Nullable Saga> early;
+
     private int count;
 
-    /** @param early gives a saga that is shown ahead of its committed state, or null */
-    Watches(Loop loop, SagaStateMachine sagas, Function<String, @Nullable Saga> early) {
-        this.early = early;
+    Watches(Loop loop, SagaStateMachine sagas) {
         this.sagas = sagas;
         this.loop = loop;
     }
 
     void answer(Query.Find query, Consumer<Answer> reply) {
         if (query.until() == Query.Until.NOW) {
-            Saga ahead = early.apply(query.key());
-            reply.accept(Answer.ok((ahead != null ? ahead : sagas.show(query.key()))::writeReply));
+
+            reply.accept(Answer.ok(sagas.show(query.key())::writeReply));
             return;
         }
         await(query.key(), query.until(), query.holdMs(), reply);
     }
 
     void await(String key, Predicate<Saga> until, long holdMs, Consumer<Answer> reply) {
-        Saga saga = find(key);
+        Saga saga = sagas.find(key);
         if (saga == null || until.test(saga)) {
             reply.accept(Answer.ok((saga == null ? Verdict.NOT_FOUND : saga)::writeReply));
         } else if (count >= MAX_WATCHES) {
@@ -57,19 +53,6 @@ final class Watches {
             count++;
             byKey.computeIfAbsent(key, _ -> new ArrayList<>(1))
                     .add(new Watch(key, until, loop.nowMs() + holdMs, reply));
-        }
-    }
-
-    private @Nullable Saga find(String key) {
-        Saga ahead = early.apply(key);
-        return ahead != null ? ahead : sagas.find(key);
-    }
-
-    /** The saga is shown as final from now on. */
-    void finishedEarly(String key) {
-        List<Watch> watches = byKey.remove(key);
-        if (watches != null) {
-            release(watches, _ -> true);
         }
     }
 
@@ -92,7 +75,7 @@ final class Watches {
             if (due.test(watch)) {
                 each.remove();
                 count--;
-                watch.reply.accept(Answer.ok(requireNonNull(find(watch.key))::writeReply));
+                watch.reply.accept(Answer.ok(requireNonNull(sagas.find(watch.key))::writeReply));
             }
         }
         return watches.isEmpty();

@@ -39,13 +39,6 @@ public final class StepSampler {
         }
     }
 
-    /** It is shown as completed before that commits. */
-    public void completedEarly(String id) {
-        if (isSampled(id)) {
-            reached(id, Checkout.Phase.COMPLETED);
-        }
-    }
-
     void reached(String id, Checkout.Phase phase) {
         Running before = running.remove(id);
         if (before == null) {

@@ -43,7 +43,7 @@ final class Filler {
     }
 
     void proceed() {
-        if (isDone || isWaiting || !machine.isUpgraded() || !isAt(Split.Stage.FILLING)) {
+        if (isDone || isWaiting || !isAt(Split.Stage.FILLING)) {
             return;
         }
         if (!ownership.isFilling()) {

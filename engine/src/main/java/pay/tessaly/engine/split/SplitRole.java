@@ -4,7 +4,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Split;
@@ -83,20 +82,12 @@ final class SplitRole implements LeaderRole {
         if (ownership.heir(child) != null) {
             return DONE;
         }
-        if (!machine.isUpgraded()
-                || !slice.equals(ownership.slice().given())
+        if (!slice.equals(ownership.slice().given())
                 || machine.orchestrator.outbox().isSharing()) {
             return Answer.unavailable("the shard can't be split yet");
         }
-        pause(lastEntryBefore(child));
+        pause(Stint.lastEntryBeforeSplit(leader, child));
         return null;
-    }
-
-    /** An older node would take a child's briefing for a stray one. */
-    private long lastEntryBefore(int child) {
-        return machine.orchestrator.level().atLeast(FeatureLevel.V0_4)
-                ? Stint.lastEntryBeforeSplit(leader, child)
-                : Stint.NO_ENTRY;
     }
 
     @Override
@@ -110,9 +101,7 @@ final class SplitRole implements LeaderRole {
         } else if (SplitCommand.starts(query)) {
             HistoryPiece piece = HistoryPiece.of(machine.history, HistoryPiece.Query.read(query));
             reply.accept(
-                    piece == null || !machine.isUpgraded()
-                            ? Answer.unavailable("the shard has no such history to give")
-                            : Answer.ok(piece));
+                    piece == null ? Answer.unavailable("the shard has no such history to give") : Answer.ok(piece));
         } else {
             inner.read(query, reply);
         }

@@ -2,6 +2,7 @@ package pay.tessaly.engine.split;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -11,6 +12,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.cluster.statemachine.OldWork;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.extension.ExtendedStateMachine;
@@ -41,6 +43,7 @@ public final class SplittableShard implements StateMachine {
     final ExtendedStateMachine inner;
     private final Ownership ownership;
     private final Handover handover;
+    private final Function<Leader, OldWork> oldWork;
     private @Nullable SplitRole role;
 
     /** In the parent's history. */
@@ -52,7 +55,13 @@ public final class SplittableShard implements StateMachine {
     private int lastChildHeardFrom;
 
     public SplittableShard(
-            Reactor reactor, Shard shard, ShardHistory history, Orchestrator orchestrator, ExtendedStateMachine inner) {
+            Reactor reactor,
+            Shard shard,
+            ShardHistory history,
+            Orchestrator orchestrator,
+            ExtendedStateMachine inner,
+            Function<Leader, OldWork> oldWork) {
+        this.oldWork = oldWork;
         this.reactor = reactor;
         this.shard = shard;
         this.history = history;
@@ -145,7 +154,7 @@ public final class SplittableShard implements StateMachine {
         return parkedHoldsTaken;
     }
 
-    boolean isUpgraded() {
+    private boolean isUpgraded() {
         return orchestrator.level().atLeast(FeatureLevel.V0_3);
     }
 
@@ -189,5 +198,10 @@ public final class SplittableShard implements StateMachine {
     public LeaderRole lead(Leader leader) {
         role = new SplitRole(this, leader);
         return role;
+    }
+
+    @Override
+    public OldWork finishOldWork(Leader leader) {
+        return oldWork.apply(leader);
     }
 }

@@ -10,7 +10,6 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 
@@ -49,7 +48,7 @@ class GatewayIdentityTest {
     private GatewayIdentity run(GatewayIdentity identity, Response given) {
         answer = given;
         for (int seconds = 0; seconds < 5; seconds++) {
-            identity.attend(Map.copyOf(settings), FeatureLevel.LATEST, true);
+            identity.attend(Map.copyOf(settings), true);
         }
         return identity;
     }

@@ -226,25 +226,6 @@ public final class Checkout implements Saga {
         }
     }
 
-    /** How many of its entries the ledger has yet to acknowledge. */
-    public int unposted() {
-        return unposted;
-    }
-
-    /** What it will be when its last sale is acknowledged. Nothing else changes the phase of a checkout that waits for that. */
-    public Checkout asCompleted() {
-        Checkout completed = new Checkout(id, order, steps, createdAtMs);
-        completed.phase = Phase.COMPLETED;
-        completed.version = version + 1;
-        completed.captureAsked = captureAsked;
-        completed.heardDecline = heardDecline;
-        completed.restores = restores;
-        completed.deadlineMs = deadlineMs;
-        completed.changedAtMs = changedAtMs;
-        completed.returns = returns;
-        return completed;
-    }
-
     /** A leg that is posting will be sold, and its sale is ahead of any refund in the seller's outbox queue. */
     public boolean isSold(int leg) {
         return steps.perLeg != null

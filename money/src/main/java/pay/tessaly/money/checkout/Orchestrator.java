@@ -243,16 +243,6 @@ public final class Orchestrator implements SagaStateMachine {
         return checkout.phase() == Checkout.Phase.POSTING ? checkout : null;
     }
 
-    /** Gives the posting checkout of each sale in a range of the outbox, as {@link Outbox#forEach} takes it. */
-    public void forEachSale(int ledgerShard, long after, long upTo, Consumer<Checkout> action) {
-        outbox.forEach(ledgerShard, after, upTo, owed -> {
-            Checkout checkout = completedBy(owed);
-            if (checkout != null) {
-                action.accept(checkout);
-            }
-        });
-    }
-
     private static Verdict signal(Checkout checkout, CheckoutCommand.Action action, Context context) {
         if (checkout.perLeg() != null
                 && action != CheckoutCommand.Action.EXPIRE

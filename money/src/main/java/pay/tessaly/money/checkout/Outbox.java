@@ -74,18 +74,6 @@ public final class Outbox implements Encodable {
         }
     }
 
-    /** Visits a ledger shard's entries after number {@code after}, up to and including {@code upTo}. */
-    void forEach(int ledgerShard, long after, long upTo, Consumer<Owed> action) {
-        Backlog queue = queues.get(ledgerShard);
-        Iterator<Owed> each = queue.entries.iterator();
-        for (long number = queue.acknowledged + 1; number <= upTo; number++) {
-            Owed owed = each.next();
-            if (number > after) {
-                action.accept(owed);
-            }
-        }
-    }
-
     /** The next entries for a ledger shard, after those that are posted or sent already. There may be none. */
     public LedgerCommand.Post next(int source, int ledgerShard, long postedUpTo, long sentUpTo, int maxEntries) {
         Backlog queue = queues.get(ledgerShard);

@@ -4,7 +4,6 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 
 /**
  * The definite end of one attempt. There is no value for a timeout or an error, since those settle nothing.
@@ -30,11 +29,6 @@ public record Outcome(OperationRef ref, Result result, String operation, String 
 
     public Outcome about(OperationRef attempt) {
         return new Outcome(attempt, result, operation, declineCode);
-    }
-
-    /** Release 0.2 can't read a decline code. */
-    public Outcome readableAt(FeatureLevel level) {
-        return declineCode.isEmpty() || level.atLeast(FeatureLevel.V0_3) ? this : new Outcome(ref, result, operation);
     }
 
     @Override

@@ -66,12 +66,10 @@ public final class ExpiringHolds implements Scenario {
         awaitAnswers();
         switchOffUntil(wallMs() + DAY_MS);
         newer = place("b", (int) time.between(100, 1100));
-        for (Machine machine : world.machines()) {
-            machine.upgrade();
-            machine.kill();
-            machine.start();
-            awaitReady();
-        }
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::upgrade);
+        world.machines().forEach(Machine::start);
+        awaitReady();
         expectParked(newer.size()
                 + older.stream()
                         .filter(hold -> !hold.mayBeCaptured && !hold.mayBeCanceled)

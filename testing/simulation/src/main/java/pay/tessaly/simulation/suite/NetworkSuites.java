@@ -2,10 +2,8 @@ package pay.tessaly.simulation.suite;
 
 import java.util.List;
 import java.util.stream.Stream;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.network.FailingRelay;
-import pay.tessaly.simulation.network.NoEarlyRelays;
 import pay.tessaly.simulation.network.PacketCensus;
 import pay.tessaly.simulation.network.Readers;
 import pay.tessaly.simulation.suite.Suites.Listed;
@@ -24,13 +22,6 @@ public final class NetworkSuites {
                 failing("dead-relay", FailingRelay.Failure.DEAD),
                 failing("slow-relay", FailingRelay.Failure.SLOW),
                 failing("cut-relay", FailingRelay.Failure.CUT_OFF_FROM_ONE),
-                new Listed(
-                        new Suite(
-                                "relay-upgrade",
-                                time -> Readers.shape(time).withFaultyMs(3000),
-                                world -> List.of(new NoEarlyRelays(world)),
-                                FeatureLevel.V0_2),
-                        1),
                 new Listed(new Suite("relay-faults", Readers::shape, NetworkSuites::underFaults), 1));
     }
 

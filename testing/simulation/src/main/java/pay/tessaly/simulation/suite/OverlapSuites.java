@@ -5,9 +5,9 @@ import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.script.EarlyCaptureCalls;
-import pay.tessaly.simulation.script.EarlyCompletionCalls;
 import pay.tessaly.simulation.script.FarApart;
 import pay.tessaly.simulation.script.LostAcknowledgement;
+import pay.tessaly.simulation.script.UnacknowledgedAtUpgrade;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 
@@ -25,11 +25,11 @@ final class OverlapSuites {
                         24),
                 new Suites.Listed(
                         new Suite(
-                                "early-completions",
-                                OverlapSuites::shape,
-                                world -> List.of(new EarlyCompletionCalls(world), new ReplicasAgree(world)),
+                                "inherited-outbox",
+                                LostAcknowledgement::shape,
+                                world -> List.of(new UnacknowledgedAtUpgrade(world)),
                                 FeatureLevel.V0_3),
-                        12),
+                        4),
                 new Suites.Listed(
                         new Suite(
                                 "lost-acknowledgement",

@@ -7,7 +7,7 @@ import pay.tessaly.simulation.backup.LostReleases;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
-import pay.tessaly.simulation.fault.RollingUpgrade;
+import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.pending.DeferredLegs;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.world.Scenario;
@@ -26,7 +26,14 @@ final class PendingSuites {
                         new Suite(
                                 "pending-upgrade",
                                 PendingSuites::shape,
-                                world -> scenarios(world, new RollingUpgrade(world)),
+                                world -> scenarios(world, new Upgrade(world)),
+                                FeatureLevel.V0_4),
+                        4),
+                new Suites.Listed(
+                        new Suite(
+                                "pending-upgrade-0.2",
+                                PendingSuites::shape,
+                                world -> scenarios(world, new Upgrade(world)),
                                 FeatureLevel.V0_2),
                         4),
                 new Suites.Listed(

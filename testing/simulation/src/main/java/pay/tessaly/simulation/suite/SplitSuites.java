@@ -11,7 +11,7 @@ import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
-import pay.tessaly.simulation.fault.RollingUpgrade;
+import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.legs.Marketplace;
 import pay.tessaly.simulation.payments.ExpiringHolds;
 import pay.tessaly.simulation.reconcile.Discrepancies;
@@ -50,8 +50,15 @@ final class SplitSuites {
                         new Suite(
                                 "split-upgrade",
                                 SplitSuites::booksShape,
-                                world -> books(world, new RollingUpgrade(world)),
-                                FeatureLevel.V0_2),
+                                world -> books(world, new Upgrade(world)),
+                                FeatureLevel.V0_4),
+                        1),
+                new Listed(
+                        new Suite(
+                                "split-upgrade-0.3",
+                                SplitSuites::booksShape,
+                                world -> books(world, new Upgrade(world)),
+                                FeatureLevel.V0_3),
                         1),
                 new Listed(
                         new Suite(

@@ -18,8 +18,8 @@ import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.DoubleLoss;
 import pay.tessaly.simulation.fault.Failover;
 import pay.tessaly.simulation.fault.Faults;
-import pay.tessaly.simulation.fault.RollingUpgrade;
 import pay.tessaly.simulation.fault.StaleLeader;
+import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.finance.ClosedPeriods;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.fuzz.BadPackets;
@@ -79,35 +79,13 @@ public final class Suites {
                             world -> List.of(new BadRequests(world), new ReplicasAgree(world))),
                     4),
             new Listed(new Suite("faults", Shape::small, Suites::faults), 300),
-            new Listed(
-                    new Suite(
-                            "upgrade",
-                            Shape::small,
-                            world -> standard(world, new RollingUpgrade(world)),
-                            FeatureLevel.V0_2),
-                    60),
+            upgrade("upgrade", FeatureLevel.V0_4, 60),
+            upgrade("upgrade-0.3", FeatureLevel.V0_3, 20),
+            upgrade("upgrade-0.2", FeatureLevel.V0_2, 20),
             new Listed(new Suite("reconcile", Suites::reconcileShape, Suites::reconcile), 40),
-            new Listed(
-                    new Suite(
-                            "upgrade-books",
-                            Suites::reconcileShape,
-                            world -> reconcile(world, new RollingUpgrade(world)),
-                            FeatureLevel.V0_2),
-                    10),
-            new Listed(
-                    new Suite(
-                            "upgrade-0.3",
-                            Shape::small,
-                            world -> standard(world, new RollingUpgrade(world)),
-                            FeatureLevel.V0_3),
-                    40),
-            new Listed(
-                    new Suite(
-                            "upgrade-books-0.3",
-                            Suites::reconcileShape,
-                            world -> reconcile(world, new RollingUpgrade(world)),
-                            FeatureLevel.V0_3),
-                    10),
+            upgradeOfBooks("upgrade-books", FeatureLevel.V0_4),
+            upgradeOfBooks("upgrade-books-0.3", FeatureLevel.V0_3),
+            upgradeOfBooks("upgrade-books-0.2", FeatureLevel.V0_2),
             new Listed(
                     new Suite(
                             "closed-periods",
@@ -251,5 +229,14 @@ public final class Suites {
     /** Long enough for the consensus library to trim its log, and for a copy to take several pieces. */
     private static Shape busyShape(Timeline time) {
         return Shape.small(time).withShards(1, 1).withLogSegmentBytes(50_000).withFaultyMs(30_000);
+    }
+
+    private static Listed upgrade(String name, FeatureLevel from, int seeds) {
+        return new Listed(new Suite(name, Shape::small, world -> standard(world, new Upgrade(world)), from), seeds);
+    }
+
+    private static Listed upgradeOfBooks(String name, FeatureLevel from) {
+        return new Listed(
+                new Suite(name, Suites::reconcileShape, world -> reconcile(world, new Upgrade(world)), from), 10);
     }
 }

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
-import pay.tessaly.simulation.fault.RollingUpgrade;
+import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.support.StoriesAddUp;
 import pay.tessaly.simulation.support.SupportDesk;
 import pay.tessaly.simulation.world.Scenario;
@@ -24,7 +24,14 @@ final class SupportSuites {
                         new Suite(
                                 "support-upgrade",
                                 Shape::small,
-                                world -> desk(world, new RollingUpgrade(world)),
+                                world -> desk(world, new Upgrade(world)),
+                                FeatureLevel.V0_4),
+                        6),
+                new Suites.Listed(
+                        new Suite(
+                                "support-upgrade-0.2",
+                                Shape::small,
+                                world -> desk(world, new Upgrade(world)),
                                 FeatureLevel.V0_2),
                         6));
     }

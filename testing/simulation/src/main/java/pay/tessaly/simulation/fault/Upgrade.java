@@ -11,15 +11,30 @@ import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
-/** Restarts the nodes of an old cluster with the newest build, one by one. No level may rise before the last. */
-public final class RollingUpgrade implements Scenario {
+/**
+ * Restarts the nodes of an old cluster with the newest build: one by one, or all at once if the old release is below the
+ * floor. No level may rise before the last.
+ */
+public final class Upgrade implements Scenario {
     private final World world;
     private final List<Machine> old;
 
-    public RollingUpgrade(World world) {
+    public Upgrade(World world) {
         this.world = world;
         old = new ArrayList<>(world.machines());
-        upgradeSoon();
+        if (world.build().atLeast(FeatureLevel.FLOOR)) {
+            upgradeSoon();
+        } else {
+            world.time().afterMs(world.time().between(1, world.shape().faultyMs()), this::stopAndStart);
+        }
+    }
+
+    private void stopAndStart() {
+        List<Machine> running = world.machines().stream().filter(Machine::isUp).toList();
+        old.clear();
+        running.forEach(Machine::kill);
+        world.machines().forEach(Machine::upgrade);
+        running.forEach(Machine::start);
     }
 
     private void upgradeSoon() {
