@@ -3,6 +3,7 @@ package pay.tessaly.cluster.host;
 /** Carries packets to other nodes. It may lose, delay or reorder them, but never alters or repeats one. */
 @FunctionalInterface
 public interface Network {
+    /** No node sends a larger packet. The limits on commands, appends and answers keep each below it. */
     int MAX_PACKET_BYTES = 32 << 20;
 
     /** Called on the loop with this number. */

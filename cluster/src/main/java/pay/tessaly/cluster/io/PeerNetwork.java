@@ -52,6 +52,10 @@ import pay.tessaly.cluster.host.Network;
  */
 public final class PeerNetwork implements Network {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+
+    /** Above what any node makes now. A log of 0.4.0 can hold a larger entry, and its shard stands until that is replicated. */
+    static final int MAX_TAKEN_BYTES = 8 * MAX_PACKET_BYTES;
+
     private static final String FRAMES = "frames";
     private static final int LENGTH_BYTES = 4;
     private static final long REDIAL_MS = 100;
@@ -153,7 +157,7 @@ public final class PeerNetwork implements Network {
     private static void receive(Channel channel, Consumer<byte[]> packets) {
         channel.pipeline().addLast(new Packets(packets));
         // Last, since the old decoder hands on what came behind the proof there and then.
-        channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_PACKET_BYTES));
+        channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_TAKEN_BYTES));
     }
 
     /** A dialler first names its loop, in one byte. Most of what it sends is for the same loop here. */

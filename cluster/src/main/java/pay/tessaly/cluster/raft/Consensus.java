@@ -33,7 +33,7 @@ public final class Consensus {
     /** A replica that lacks no more than this is current. */
     public static final int MAX_LAG_ENTRIES = 4;
 
-    /** An append has room for this many entries, however large. */
+    /** An append has room for this many entries, unless they fill half a packet. */
     public static final int ENTRIES_AN_APPEND = 32;
 
     /** The replica around this member. */

@@ -19,11 +19,15 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.host.Network;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 
 /** MicroRaft's messages and their binary form. A snapshot travels as its position only; the state goes apart from it. */
 final class RaftCodec {
+    /** An append that has this much takes no further entry, so that it fits a packet even if the last has the largest command. */
+    private static final int FULL_APPEND_BYTES = Network.MAX_PACKET_BYTES / 2;
+
     static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
 
     /** Messages are addressed by shard already, so the library's own group id carries nothing. */
@@ -188,15 +192,15 @@ final class RaftCodec {
                 : new LogPosition(entries.getLast().getTerm(), entries.getLast().getIndex());
     }
 
-    /** The same request with its first entries: at least so many, and more while they fit in these bytes. */
+    /** The same request with its first entries: at least so many if they fit a packet, and more while they fit in these bytes. */
     static AppendEntriesRequest shortened(AppendEntriesRequest request, int least, long mostBytes) {
         List<LogEntry> entries = request.getLogEntries();
-        if (entries.size() <= least) {
-            return request;
-        }
         int count = 0;
-        for (long bytes = 0; count < entries.size() && (count < least || bytes < mostBytes); count++) {
+        for (long bytes = 0; count < entries.size() && bytes < (count < least ? FULL_APPEND_BYTES : mostBytes); count++) {
             bytes += item(entries.get(count)).batch().length;
+        }
+        if (count == entries.size()) {
+            return request;
         }
         return MODELS.createAppendEntriesRequestBuilder()
                 .setGroupId(GROUP)

@@ -16,6 +16,8 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Malformed;
+import pay.tessaly.cluster.route.Oversized;
+import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
@@ -151,7 +153,11 @@ final class ProposalBatcher implements Leader {
     @Override
     public void propose(Encodable command) {
         command.write(proposed.clear());
-        enqueue(proposed, null, loop.nowMs());
+        if (proposed.size() > Router.MAX_CALL_BYTES) {
+            Oversized.refuse("a leader's command", proposed.size(), Router.MAX_CALL_BYTES);
+        } else {
+            enqueue(proposed, null, loop.nowMs());
+        }
     }
 
     /** Commits the mark as a round of its own, ahead of any batch. */

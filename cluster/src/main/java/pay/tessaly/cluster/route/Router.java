@@ -11,6 +11,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.Network;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
@@ -21,6 +22,9 @@ import pay.tessaly.cluster.placement.Shard;
  * again if the leader has changed, if a later one has overtaken it, or as its {@link Circuit}'s probe.
  */
 public final class Router {
+    /** The largest command or query. */
+    public static final int MAX_CALL_BYTES = 8 << 20;
+
     /** Under the five seconds after which clients give up. */
     static final long DEADLINE_MS = 4000;
 
@@ -29,6 +33,9 @@ public final class Router {
 
     /** An election takes less. After this long without a leader, calls are refused at once. */
     private static final long LEADERLESS_MS = 2000;
+
+    /** With what else shares its packet, an answer stays below {@link Network#MAX_PACKET_BYTES}. */
+    static final int MAX_ANSWER_BYTES = 24 << 20;
 
     private static final int QUICK_REDIRECTS = 3;
     private static final int MAX_CALLS = 50_000;
@@ -107,6 +114,8 @@ public final class Router {
         // Held reads may take only half of the room, so that they can't keep payments out.
         if (calls.size() > (call.isHeld() ? MAX_CALLS / 2 : MAX_CALLS)) {
             giveUp(call, Answer.overloaded("too many requests are waiting at this node"));
+        } else if (call.body.length > MAX_CALL_BYTES) {
+            giveUp(call, Oversized.refuse("a request to a shard", call.body.length, MAX_CALL_BYTES));
         } else {
             route(call);
         }
@@ -171,7 +180,10 @@ public final class Router {
     public Consumer<Answer> replyTo(String address, Decoder message) {
         int caller = message.count();
         long id = message.number();
-        return answer -> {
+        return given -> {
+            Answer answer = given instanceof Answer.Ok(byte[] all) && all.length > MAX_ANSWER_BYTES
+                    ? Oversized.refuse("a shard's answer", all.length, MAX_ANSWER_BYTES)
+                    : given;
             Encodable body = out -> answer.write(out.number(id));
             if (caller < RELAYED
                     || (answer instanceof Answer.Ok(byte[] bytes) && bytes.length > Relay.MAX_MESSAGE_BYTES)) {

@@ -1,10 +1,11 @@
 package pay.tessaly.cluster.statemachine;
 
 import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.route.Router;
 
 /** What a {@link LeaderRole} can ask of its replica. */
 public interface Leader {
-    /** Commits a command, unless the term as leader ends first. */
+    /** Commits a command, unless the term as leader ends first. It must stay far below {@link Router#MAX_CALL_BYTES}. */
     void propose(Encodable command);
 
     /** Whether no other replica can be leading yet. It assumes only that the nodes' clocks run at about one speed. */

@@ -81,10 +81,16 @@ class PeerNetworkTest {
 
     @Test
     void aPeersOversizedPacketIsNotDelivered() throws Exception {
-        send("secret", Network.MAX_PACKET_BYTES + 1);
+        send("secret", PeerNetwork.MAX_TAKEN_BYTES + 1);
         send("secret", 7);
         assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
         assertThat(receivedSizes.poll(500, TimeUnit.MILLISECONDS)).isNull();
+    }
+
+    @Test
+    void anEntryThatAnOlderReleaseLetOutgrowItsPacketIsDelivered() throws Exception {
+        send("secret", Network.MAX_PACKET_BYTES + 1);
+        assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(Network.MAX_PACKET_BYTES + 1);
     }
 
     @Test

@@ -69,6 +69,14 @@ class RouterTest {
     }
 
     @Test
+    void aCommandThatIsTooLargeIsNeverSent() {
+        router.write(0, out -> out.bytes(new byte[Router.MAX_CALL_BYTES]), answers::add);
+        loop.pass(50);
+        assertThat(sent).hasSize(1);
+        assertThat(answers).singleElement().asString().contains("Refused", "the limit is " + Router.MAX_CALL_BYTES);
+    }
+
+    @Test
     void aSilentLeaderThatItsPeersStillNameCostsLittleTime() {
         loop.pass(850);
         answer(new Answer.NotLeader(0));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongBiFunction;
 import java.util.function.UnaryOperator;
+import pay.tessaly.cluster.host.Network;
 
 /** The network between nodes. */
 public final class Wires {
@@ -85,6 +86,7 @@ public final class Wires {
     }
 
     void send(Machine from, Machine to, byte[] whole) {
+        Violation.unless(whole.length <= Network.MAX_PACKET_BYTES, "%s sends a packet of %d bytes", from, whole.length);
         byte[] packet = censor.cut(from, to, whole);
         time.witness(Arrays.hashCode(packet));
         watcher.onPacket(from, to, packet.length);
