@@ -22,4 +22,21 @@ since a shard ignores a time in its past but never forgets one in the future.
 The tolerance is 2 s because a reading is known only to half its round trip, and round trips reach seconds under
 overload. Two nodes in service can thus differ by about 5 s at worst.
 
-**What is left.** If most clocks are wrong in the same way for a minute, they are believed. That can't be told from a correction.
+**What this left.** If most clocks were wrong in the same way for a minute, they were believed. That can't be told from a correction.
+
+## A witness for large steps
+
+That was true only among the nodes. The gateway is another machine, and nearly every HTTP server dates its answers.
+
+| Option | Outcome |
+| --- | --- |
+| Never follow a large step | Rejected before: after every machine was suspended, keys would look younger than they are. That objection is met by ageing keys by the later of the two times, while releases and timeouts go by the cluster's own |
+| Always take the gateway's time | Not built. One adapter's wrong clock is likelier than three nodes', and it would then misdate everything |
+| Read `Date` from every answer | Written first, and dropped. It put a test on each call's path, and at a cold start nothing calls the gateway before a leader is elected. A node now asks by itself, every 10 s, and only while it is in doubt |
+| Follow a step of over 5 minutes only if the gateway or an operator agrees | Chosen. The 60 s wait stays, since an adapter may share a machine with a node |
+
+A cold start has no earlier offset, so each node saves the time once a minute. That third fact settles a quarrel between the clocks and the gateway: a time before the last run is wrong,
+and of two later ones the earlier does less harm. A start within 5 minutes of the last run asks nobody and waits for nothing.
+
+**What is left.** Clocks that go wrong together with the gateway's are believed. So are wrong clocks at a cold start if the gateway is silent for 3 s, or gives no `Date`, or a node has lost its folder:
+refusing to start would turn every weekend's stop beside a silent gateway into an outage. Clocks that restart from the time of the last run, as on a machine with no clock battery, are believed until they step.

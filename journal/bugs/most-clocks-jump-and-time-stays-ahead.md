@@ -12,4 +12,6 @@
 
 **Test.** `ClusterClockTest`, and the suite `wrong-clocks` with the planted bug `short-jump-followed`. The first rule for suspended machines undid every step backwards, which the unit test showed.
 
-**Still open: a jump that lasts for over 60 s.** No fix is possible from inside. Take a cluster that started with its clocks a month behind and is corrected, and one that started right and jumps a month ahead. Every node reads the same from every clock in both, and only the first should follow. Any wait only moves the line. Never following a step forwards is worse: after every machine was suspended, the cluster would take idempotency keys for younger than they are. `ClusterClockTest.aLongJumpOfMostClocksIsNeverSeen` is expected to fail.
+**A jump that lasts for over 60 s** was believed in 0.4.0, and this file argued that no fix is possible from inside: a correction and a wrong jump look the same on every node's clock. The argument holds, but the cluster need not decide from inside.
+A step of over 5 minutes now needs the gateway's `Date` or an operator's word, and a cold start is checked against the node's last run. [The decision](../cluster-clock.md#a-witness-for-large-steps) has the options, and what is still assumed.
+The tests are `ClusterClockTest.aLongJumpOfMostClocksIsNeverSeen`, and the planted bugs `long-jump-followed` and `cold-start-believes-clocks`.

@@ -8,7 +8,9 @@ plant no-gossip-walk decisions directory/Membership 'ping(peers.walk(++stepsWalk
 plant keys-need-directory decisions directory/LeaseRenewal 'if (!isRecent(askedMs)) {' 'if (true) {'
 plant own-clock-believed node-health health/ClusterClock 'agree(own, agreed) ? own : agreed' own
 plant silent-clocks-ignored wrong-clocks health/ClusterClock 'median(clocks)) <= members' 'median(clocks)) <= clocks.size()'
-plant short-jump-followed wrong-clocks health/ClusterClock 'stepSinceMs >= LASTING_MS' 'stepSinceMs >= 0'
+plant short-jump-followed wrong-clocks health/ClusterClock '.sinceMs >= LASTING_MS' '.sinceMs >= 0'
+plant long-jump-followed wrong-clocks health/ClusterClock '(!isLarge(toOffsetMs) || witnesses.confirm(toOffsetMs))' true
+plant cold-start-believes-clocks wrong-clocks health/ClusterClock 'adopt(witnesses.atStart(agreed), own)' 'adopt(agreed, own)'
 plant minority-guesses-soon wrong-clocks health/ClusterClock 'waitedMs >= patienceMs(poll)' 'waitedMs >= 1500'
 plant only-sample-polled wrong-clocks directory/ClockPoller '!clock.isInDoubt()' true
 plant laggards-ignored divided-decisions api/Exchange '!laggards.isEmpty()' false

@@ -25,6 +25,7 @@ import pay.tessaly.cluster.directory.SettingsReach;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.health.SlownessChecks;
+import pay.tessaly.cluster.health.TimeWitnesses;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Network;
@@ -47,6 +48,7 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.statemachine.VersionedStateMachine;
 import pay.tessaly.cluster.store.DamageCounts;
+import pay.tessaly.cluster.store.LastTime;
 import pay.tessaly.cluster.store.Storage;
 
 /** One member of a cluster. It spreads its replicas over its reactors, and gets each message to the reactor that it is for. */
@@ -69,6 +71,7 @@ public final class Node {
     private final LineageCheck lineage;
     private final Membership membership;
     private final ClusterClock clock;
+    private final LastTime lastTime;
     private final SlownessChecks slowness;
     private final Readiness readiness;
     private final ScatterGather scatterGather;
@@ -84,7 +87,9 @@ public final class Node {
     public Node(NodeConfig config, Host host, List<SplitPlanner.Kind> splittable, StateMachine.Factory stateMachines) {
         self = config.self();
         network = host.network();
-        clock = new ClusterClock(host.loops().getFirst(), view.health());
+        lastTime = new LastTime(host.disk(), host.workers().get());
+        Loop system = host.loops().getFirst();
+        clock = new ClusterClock(system, view.health(), new TimeWitnesses(system, lastTime.read()));
         Relay.Owner owner = new Relay.Owner(self.address(), this::mayTalkTo, this::receiveRelayed);
         for (Loop loop : host.loops().stream().map(clock::on).toList()) {
             int index = reactors.size();
@@ -130,6 +135,11 @@ public final class Node {
         first.execute(membership::start);
         slowness.start();
         first.execute(() -> first.every(DISK_CHECK_MS, this::checkDisk));
+        first.execute(() -> first.every(DISK_CHECK_MS, () -> {
+            if (clock.isConfirmed() && isFounded()) {
+                lastTime.saveIfDue(first.wallMs());
+            }
+        }));
     }
 
     private void checkDisk() {
@@ -144,6 +154,8 @@ public final class Node {
 
     private void place() {
         lineage.onPlacement();
+        clock.witnesses()
+                .hearOperator(Long.parseLong(view.placement().settings().getOrDefault(TimeWitnesses.SETTING, "0")));
         Set<Integer> onDisk = storage.unopened();
         for (Shard shard : view.placement().shards()) {
             if (!reactorOfShard.containsKey(shard.id())
@@ -326,6 +338,10 @@ public final class Node {
 
     public Member self() {
         return self;
+    }
+
+    public ClusterClock clock() {
+        return clock;
     }
 
     public DamageCounts damage() {

@@ -31,6 +31,7 @@ import pay.tessaly.engine.gateway.CallTimeouts;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.GatewaySettings;
+import pay.tessaly.engine.gateway.GatewayTime;
 import pay.tessaly.engine.gateway.GatewayWatch;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.gateway.HttpSettlements;
@@ -97,6 +98,7 @@ public final class Server {
                                 config.gatewayKey())
                         .start()
                 : null;
+        new GatewayTime(host.loops().getFirst(), node.clock(), endpoints.apply(0), config.gatewayKey()).start();
         GatewayProfile declared = config.gatewayProfile();
         if (declared != null) {
             Reactor first = node.reactors().getFirst();

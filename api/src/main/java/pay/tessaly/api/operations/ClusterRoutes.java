@@ -47,6 +47,7 @@ public final class ClusterRoutes {
                 new Route("GET", "/v1/cluster", Route.Access.READ, this::status),
                 LeaderZoneRoutes.SET,
                 LeaderZoneRoutes.CLEAR,
+                new TimeRoute(node.clock()).route(),
                 ShardCountRoutes.SET,
                 ShardCountRoutes.CLEAR,
                 new Route(

@@ -40,6 +40,12 @@ calls:
     operationId: clearLeaderZone
     summary: Spread the leaders over all zones again
     answers: {200: LeaderZone}
+  PUT /v1/cluster/time:
+    operationId: confirmTime
+    summary: Confirm a large step of the machines' clocks
+    description: The time must be within 150 s of the clock of the node that is asked.
+    body: ConfirmedTime
+    answers: {200: ConfirmedTime}
   PUT /v1/cluster/checkout-shards:
     operationId: setCheckoutShards
     summary: Split the checkout shards into a fixed number
@@ -294,6 +300,11 @@ schemas:
     type: object
     properties:
       count: {type: integer, description: Absent if it follows the number of nodes.}
+  ConfirmedTime:
+    type: object
+    required: [now]
+    properties:
+      now: {$ref: Time}
   LeaderZoneRequest:
     type: object
     required: [zone]

@@ -108,6 +108,19 @@ public final class ClusterCommand extends RemoteCommand {
         return 0;
     }
 
+    @Command(
+            name = "confirm-time",
+            description = "Say what time it is, so that the cluster follows a large step of its machines' clocks.")
+    int confirmTime(
+            @Parameters(paramLabel = "TIME", description = "From a clock that you trust, as in 2026-12-31T09:30:00Z.")
+                    String now)
+            throws InterruptedException {
+        output.say(
+                remote().put("/v1/cluster/time", Remote.fields("now", now)),
+                "The cluster will follow its machines' clocks once their step has lasted for a minute.");
+        return 0;
+    }
+
     @Command(name = "split", description = "Split the checkout shards into a fixed number. They can't be merged again.")
     int split(
             @Parameters(

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.Loop;
@@ -14,7 +15,7 @@ import pay.tessaly.cluster.host.Loop;
  * <p>One entry with a wrong time does lasting harm, since a shard's time never goes back. Noticing a jump and then
  * stepping down would be too late. So the time is the steady clock plus an offset, which follows the system's clock
  * only in small steps, or to where most of all the members' clocks have gone and stayed. A node that is silent counts
- * against a change, so a jump on a minority is never seen.
+ * against a change, so a jump on a minority is never seen. A large step also needs one of the {@link TimeWitnesses}.
  *
  * <p>All offsets here are from this node's steady clock. Only one loop may call the methods that change it.
  */
@@ -35,6 +36,9 @@ public final class ClusterClock {
 
     /** Ample for nodes that start together to find their majority. */
     private static final long OVERDUE_MS = 4000;
+
+    /** How long a node that starts long after its last run waits to hear the time from outside. */
+    static final long WITNESS_WAIT_MS = 3000;
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
     private static final long NEVER = Long.MAX_VALUE;
@@ -87,17 +91,26 @@ public final class ClusterClock {
         CONFIRMED
     }
 
+    /**
+     * Most members' clocks are somewhere else than the cluster's time.
+     *
+     * @param sinceMs when this node first saw that, by its steady clock
+     */
+    private record Step(long sinceMs, long toOffsetMs) {}
+
     private final Loop system;
+    private final TimeWitnesses witnesses;
     private final NodeHealth health;
     private volatile long offsetMs;
     private volatile Trust trust = Trust.NONE;
     private boolean inDoubt;
+    private boolean awaitsWitness;
     private volatile long firstHeardMs = NEVER;
-    private long stepSinceMs = NEVER;
-    private long stepToMs;
+    private volatile @Nullable Step step;
 
-    public ClusterClock(Loop system, NodeHealth health) {
+    public ClusterClock(Loop system, NodeHealth health, TimeWitnesses witnesses) {
         this.system = system;
+        this.witnesses = witnesses;
         this.health = health;
         offsetMs = systemOffsetMs();
     }
@@ -126,6 +139,15 @@ public final class ClusterClock {
     /** Whether the sample can't settle the time, so that the other members should be asked too. */
     public boolean isInDoubt() {
         return inDoubt;
+    }
+
+    public TimeWitnesses witnesses() {
+        return witnesses;
+    }
+
+    public boolean wantsWitness() {
+        Step seen = step;
+        return isConfirmed() ? seen != null && isLarge(seen.toOffsetMs) : awaitsWitness;
     }
 
     public long systemMs() {
@@ -158,11 +180,11 @@ public final class ClusterClock {
         OptionalLong most = !inDoubt && 2 * poll.silent <= poll.sampled ? OptionalLong.of(own) : poll.majority(clocks);
         if (most.isPresent() && !agree(most.getAsLong(), offsetMs)) {
             // A peer that goes by that time already has waited, or has run on while this machine was suspended.
-            if (hasLasted(most.getAsLong()) || agreeing(checked, most.getAsLong()) > 0) {
+            if (isBelieved(most.getAsLong()) || agreeing(checked, most.getAsLong()) > 0) {
                 adopt(most.getAsLong(), own);
             }
         } else {
-            stepSinceMs = NEVER;
+            step = null;
             most.ifPresent(agreed -> adopt(agreed, own));
         }
         if (most.isEmpty() || !agree(most.getAsLong(), offsetMs)) {
@@ -173,16 +195,28 @@ public final class ClusterClock {
         }
     }
 
-    private boolean hasLasted(long toMs) {
-        if (stepSinceMs == NEVER || !agree(toMs, stepToMs)) {
-            stepSinceMs = system.nowMs();
+    private boolean isBelieved(long toOffsetMs) {
+        return system.nowMs() - noteStep(toOffsetMs).sinceMs >= LASTING_MS
+                && (!isLarge(toOffsetMs) || witnesses.confirm(toOffsetMs));
+    }
+
+    private boolean isLarge(long toOffsetMs) {
+        return Math.abs(toOffsetMs - offsetMs) > TimeWitnesses.LARGE_STEP_MS;
+    }
+
+    private Step noteStep(long toOffsetMs) {
+        Step last = step;
+        boolean isNew = last == null || !agree(toOffsetMs, last.toOffsetMs);
+        if (isNew) {
             LOG.warn(
-                    "most nodes' clocks have stepped by {} s; the cluster follows them if that lasts for {} s",
-                    (toMs - offsetMs) / 1000,
-                    LASTING_MS / 1000);
+                    "most nodes' clocks are {} s from the cluster's time; the cluster follows them if that lasts for {} s{}",
+                    (toOffsetMs - offsetMs) / 1000,
+                    LASTING_MS / 1000,
+                    isLarge(toOffsetMs) ? ", and a gateway's Date or `tpay cluster confirm-time` agrees" : "");
         }
-        stepToMs = toMs;
-        return system.nowMs() - stepSinceMs >= LASTING_MS;
+        Step noted = new Step(last == null || isNew ? system.nowMs() : last.sinceMs, toOffsetMs);
+        step = noted;
+        return noted;
     }
 
     /** For a node that starts. The first to answer may be just those that share its wrong time server. */
@@ -192,17 +226,27 @@ public final class ClusterClock {
         List<Long> clocks = poll.clocks(own);
         List<Long> checked = poll.checked();
         OptionalLong most = poll.majority(clocks);
+        awaitsWitness = clocks.stream().anyMatch(witnesses::areAwaitedFor);
         if (!checked.isEmpty()) {
             adopt(median(checked), own);
         } else if (poll.silent == 0 && allAgree(clocks, own)) {
-            adopt(own, own);
+            startAt(own, own, waitedMs);
         } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
-            adopt(most.getAsLong(), own);
+            startAt(most.getAsLong(), own, waitedMs);
         } else if (poll.isComplete() || waitedMs >= patienceMs(poll)) {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
-            guess(poll.isComplete() ? median(clocks) : clocks.getFirst());
+            guess(witnesses.atStart(poll.isComplete() ? median(clocks) : clocks.getFirst()));
         }
         inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
+    }
+
+    private void startAt(long agreed, long own, long waitedMs) {
+        if (waitedMs >= WITNESS_WAIT_MS || !witnesses.areAwaitedFor(agreed)) {
+            adopt(witnesses.atStart(agreed), own);
+            if (!agree(agreed, offsetMs)) {
+                noteStep(agreed);
+            }
+        }
     }
 
     /** A peer that guesses has done the waiting. Its guess isn't taken over, since this node may hear an earlier clock. */
@@ -220,7 +264,7 @@ public final class ClusterClock {
 
     private void adopt(long agreed, long own) {
         offsetMs = agree(own, agreed) ? own : agreed;
-        stepSinceMs = NEVER;
+        step = null;
         trust = Trust.CONFIRMED;
     }
 
@@ -268,6 +312,16 @@ public final class ClusterClock {
         @Override
         public long wallMs() {
             return loop.nowMs() + offsetMs;
+        }
+
+        /** The step may be true, as after every machine was suspended. What came before it is then that much older. */
+        @Override
+        public long mostMsSince(long thenWallMs) {
+            Step seen = step;
+            boolean isBefore = seen != null && thenWallMs <= seen.sinceMs + offsetMs + 2 * TOLERANCE_MS;
+            return loop.nowMs()
+                    + (seen != null && isBefore ? Math.max(offsetMs, seen.toOffsetMs) : offsetMs)
+                    - thenWallMs;
         }
 
         @Override

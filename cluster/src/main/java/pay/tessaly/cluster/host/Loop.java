@@ -11,6 +11,11 @@ public interface Loop extends Executor {
     /** The time of day. It may jump, so it is for showing and for timeouts, never for safety. */
     long wallMs();
 
+    /** The most time that may have passed since that time of day. */
+    default long mostMsSince(long thenWallMs) {
+        return wallMs() - thenWallMs;
+    }
+
     /** The CPU time that the loop's thread has used. It is dear to read, and is for health checks. */
     long cpuUs();
 

@@ -196,7 +196,9 @@ final class RaftCodec {
     static AppendEntriesRequest shortened(AppendEntriesRequest request, int least, long mostBytes) {
         List<LogEntry> entries = request.getLogEntries();
         int count = 0;
-        for (long bytes = 0; count < entries.size() && bytes < (count < least ? FULL_APPEND_BYTES : mostBytes); count++) {
+        for (long bytes = 0;
+                count < entries.size() && bytes < (count < least ? FULL_APPEND_BYTES : mostBytes);
+                count++) {
             bytes += item(entries.get(count)).batch().length;
         }
         if (count == entries.size()) {

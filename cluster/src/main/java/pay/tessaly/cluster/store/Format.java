@@ -21,7 +21,8 @@ public enum Format {
     BACKUP,
     RUN,
     LOG_SUMMARY,
-    COPY_ID;
+    COPY_ID,
+    LAST_TIME;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

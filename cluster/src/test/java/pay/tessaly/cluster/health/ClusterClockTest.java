@@ -4,18 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cluster.health.ClusterClock.Poll;
 import pay.tessaly.cluster.health.ClusterClock.Reading;
 import pay.tessaly.cluster.host.VirtualLoop;
 
 class ClusterClockTest {
-    private static final long MONTH_MS = 30L * 86_400_000;
+    private static final long DAY_MS = 86_400_000;
+    private static final long MONTH_MS = 30 * DAY_MS;
 
     private final VirtualLoop system = new VirtualLoop();
     private final NodeHealth health = new NodeHealth();
-    private final ClusterClock clock = new ClusterClock(system, health);
+    private ClusterClock clock = new ClusterClock(system, health, new TimeWitnesses(system, OptionalLong.empty()));
 
     private static Reading starting(long errorMs) {
         return new Reading(errorMs, OptionalLong.empty(), false);
@@ -79,14 +83,71 @@ class ClusterClockTest {
         }
     }
 
-    /** Nothing tells it from a correction. */
     @Test
-    @ExpectedToFail(value = "most-clocks-jump-and-time-stays-ahead", withExceptions = AssertionError.class)
     void aLongJumpOfMostClocksIsNeverSeen() {
         errorAfter(2, running(0), running(0));
         errorAfter(2, running(MONTH_MS), running(MONTH_MS));
         system.pass(2 * ClusterClock.LASTING_MS);
         assertThat(errorAfter(2, running(MONTH_MS), running(MONTH_MS))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLargeStepIsFollowedOnceAWitnessAgrees(boolean isOperator) {
+        LongConsumer witness = isOperator
+                ? clock.witnesses()::hearOperator
+                : ms -> clock.witnesses().hearService(OptionalLong.of(ms));
+        errorAfter(2, running(0), running(0));
+        errorAfter(2, running(MONTH_MS), running(MONTH_MS));
+        system.pass(ClusterClock.LASTING_MS);
+        witness.accept(system.nowMs());
+        assertThat(errorAfter(2, running(MONTH_MS), running(MONTH_MS))).isZero();
+        witness.accept(system.nowMs() + MONTH_MS - 60_000);
+        assertThat(errorAfter(2, running(MONTH_MS), running(MONTH_MS))).isEqualTo(MONTH_MS);
+    }
+
+    @Test
+    void whatCameBeforeAnUnfollowedStepMayBeThatMuchOlder() {
+        errorAfter(2, running(0), running(0));
+        long beforeMs = system.nowMs();
+        errorAfter(2, running(MONTH_MS), running(MONTH_MS));
+        system.pass(10_000);
+        assertThat(clock.on(system).mostMsSince(beforeMs)).isEqualTo(MONTH_MS + 10_000);
+        assertThat(clock.on(system).mostMsSince(beforeMs + 9000)).isEqualTo(1000);
+    }
+
+    /** All in days after the node's last run. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # the clocks, the service, the time that is taken
+            30,  1,   1
+            -30, 1,   1
+            1,   1,   1
+            1,   -30, 1
+            1,   30,  1
+            0,   30,  0
+            """)
+    void aColdStartHoldsTheClocksAgainstItsLastRun(long clocksDays, long serviceDays, long takenDays) {
+        startAfterARun(clocksDays * DAY_MS);
+        clock.witnesses().hearService(OptionalLong.of(system.nowMs() + serviceDays * DAY_MS));
+        assertThat(errorAfter(2, starting(clocksDays * DAY_MS), starting(clocksDays * DAY_MS)))
+                .isEqualTo(takenDays * DAY_MS);
+        assertThat(clock.isConfirmed()).isTrue();
+    }
+
+    @Test
+    void aColdStartWaitsOnlyBrieflyForASilentService() {
+        startAfterARun(DAY_MS);
+        errorAfter(2, starting(DAY_MS), starting(DAY_MS));
+        assertThat(clock.isChecked()).isFalse();
+        system.pass(ClusterClock.WITNESS_WAIT_MS);
+        assertThat(errorAfter(2, starting(DAY_MS), starting(DAY_MS))).isEqualTo(DAY_MS);
+        assertThat(clock.isConfirmed()).isTrue();
+    }
+
+    private void startAfterARun(long laterMs) {
+        system.setWallErrorMs(laterMs);
+        clock = new ClusterClock(system, health, new TimeWitnesses(system, OptionalLong.of(system.nowMs())));
     }
 
     @Test

@@ -150,7 +150,7 @@ public final class CallDispatcher {
     }
 
     private long mostAgeMs(long sinceMs) {
-        return Math.max(0, loop.wallMs() - sinceMs) + CLOCK_SKEW_MS;
+        return Math.max(0, loop.mostMsSince(sinceMs)) + CLOCK_SKEW_MS;
     }
 
     private InFlightCall add(GatewayCall call, CallSafety.Origin origin, long ageMs) {

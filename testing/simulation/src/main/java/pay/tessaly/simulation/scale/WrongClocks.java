@@ -1,11 +1,14 @@
 package pay.tessaly.simulation.scale;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import pay.tessaly.cluster.health.ClusterClock;
+import pay.tessaly.cluster.health.TimeWitnesses;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -13,8 +16,8 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /**
- * Several clocks go wrong in the same way: just under half for long, or most for a short while. No shard's leader may
- * ever go by their time. Only a step of most clocks that lasts is followed, and then by every node.
+ * Several clocks go wrong in the same way: just under half, or most, or all while the nodes are down. No shard's leader may
+ * ever go by their time. Only a step of most clocks that lasts and has a witness is followed, and then by every node.
  */
 public final class WrongClocks implements Scenario {
     private static final long MAX_TIME_ERROR_MS = 2500;
@@ -25,6 +28,8 @@ public final class WrongClocks implements Scenario {
         MINORITY_BESIDE_FROZEN_NODES,
         MINORITY_STARTS_FIRST,
         SHORT_JUMP,
+        LONG_JUMP,
+        COLD_START,
         CORRECTION
     }
 
@@ -45,30 +50,53 @@ public final class WrongClocks implements Scenario {
         time = world.time();
         machines = new ArrayList<>(world.machines());
         Collections.shuffle(machines, time.random());
-        errorMs = time.between(10_000, YEAR_MS) * (time.chance(0.7) ? 1 : -1);
         Story story = time.any(List.of(Story.values()));
+        boolean isLarge = story == Story.LONG_JUMP || story == Story.COLD_START;
+        errorMs =
+                time.between(isLarge ? 2 * TimeWitnesses.LARGE_STEP_MS : 10_000, YEAR_MS) * (time.chance(0.7) ? 1 : -1);
         time.count("story: " + story, 1);
         int minority = machines.size() / 2;
-        int wrong = story == Story.SHORT_JUMP || story == Story.CORRECTION
+        int wrong = story == Story.SHORT_JUMP || story == Story.CORRECTION || isLarge
                 ? time.random().nextInt(minority + 1, machines.size() + 1)
                 : minority;
         time.trace(() -> "FAULT " + story + " by " + errorMs + " ms at " + machines.subList(0, wrong));
+        if (story == Story.COLD_START) {
+            // By then each node has saved the time once.
+            time.passMs(3000);
+            machines.forEach(Machine::kill);
+        }
         machines.subList(0, wrong).forEach(machine -> machine.setWallErrorMs(errorMs));
         if (story == Story.CORRECTION) {
+            vouch();
             time.passMs(ClusterClock.LASTING_MS + 5000);
             machines.forEach(machine -> expectTime(machine, errorMs));
             machines.forEach(machine -> machine.setWallErrorMs(errorMs));
             return;
         }
+        // In a short jump the adapter may be on one of the machines that go wrong.
+        world.gateway().dateAnswers(story == Story.SHORT_JUMP ? errorMs : 0);
         time.repeat(50, world::isFaulty, this::expectRightLeaders);
         List<Machine> right = machines.subList(wrong, machines.size());
         switch (story) {
             case MINORITY_BESIDE_FROZEN_NODES -> freeze(right.subList(1, right.size()));
             case MINORITY_STARTS_FIRST -> startLate(right);
             case SHORT_JUMP -> time.passMs(time.between(1000, ClusterClock.LASTING_MS - 5000));
+            case COLD_START -> startLate(List.of());
             default -> time.passMs(ClusterClock.LASTING_MS + 5000);
         }
         machines.forEach(machine -> machine.setWallErrorMs(0));
+    }
+
+    private void vouch() {
+        if (time.chance(0.5)) {
+            world.gateway().dateAnswers(errorMs);
+        } else {
+            String now = Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + errorMs)
+                    .toString();
+            Reply reply =
+                    world.client().await(machines::getFirst, "PUT", "/v1/cluster/time", "{\"now\":\"" + now + "\"}");
+            Violation.unless(reply.isSuccess(), "the operator's time got %s", reply);
+        }
     }
 
     private void freeze(List<Machine> frozen) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +22,7 @@ import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
 import pay.tessaly.gatewaysimulator.rules.Surroundings;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Headers;
+import pay.tessaly.http.HttpDates;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 
@@ -45,6 +48,7 @@ public final class CardGateway implements Surroundings {
 
     private Function<Request, @Nullable Response> interceptor = _ -> null;
     private long interceptedDelayMs;
+    private OptionalLong dateErrorMs = OptionalLong.empty();
 
     CardGateway(World world) {
         this.world = world;
@@ -153,9 +157,24 @@ public final class CardGateway implements Surroundings {
                 time.trace(
                         () -> "the gateway answers " + caller + ": " + response.status() + ' ' + response.bodyText());
                 exchanges.forEach(each -> each.answered(caller, request, response));
-                loop.execute(() -> then.accept(response));
+                loop.execute(() -> then.accept(dated(response)));
             });
         };
+    }
+
+    /** From now on its answers have a {@code Date}, which is this far from the true time. */
+    public void dateAnswers(long errorMs) {
+        dateErrorMs = OptionalLong.of(errorMs);
+    }
+
+    private Response dated(Response response) {
+        if (dateErrorMs.isEmpty() || response.status() == 0) {
+            return response;
+        }
+        List<String> fields =
+                new ArrayList<>(List.of("date", HttpDates.format(nowUs() / 1000 + dateErrorMs.getAsLong())));
+        response.headers().forEach((name, value) -> Collections.addAll(fields, name, value));
+        return new Response(response.status(), Headers.of(fields.toArray(String[]::new)), response.body());
     }
 
     @Override

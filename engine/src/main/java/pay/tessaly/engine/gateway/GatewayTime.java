@@ -1,0 +1,52 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.List;
+import java.util.OptionalLong;
+import pay.tessaly.cluster.health.ClusterClock;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.HttpDates;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/** Reads the time from the {@code Date} of the gateways' answers, whenever the cluster's clock wants a witness. */
+public final class GatewayTime {
+    private static final long TICK_MS = 250;
+    private static final long ASK_EVERY_MS = 10_000;
+    private static final long NO_DATE = -1;
+
+    /** A date is cut to the second. */
+    private static final long HALF_A_SECOND_MS = 500;
+
+    private final Loop loop;
+    private final ClusterClock clock;
+    private final List<HttpGateway.Endpoint> gateways;
+    private final Request request;
+    private long nextAskMs = Long.MIN_VALUE;
+
+    public GatewayTime(Loop loop, ClusterClock clock, List<HttpGateway.Endpoint> gateways, String key) {
+        this.loop = loop;
+        this.clock = clock;
+        this.gateways = gateways;
+        request = Request.get("/v1/settlements?after=0&limit=1", Headers.of("authorization", "Bearer " + key));
+    }
+
+    public void start() {
+        loop.execute(() -> loop.every(TICK_MS, this::askIfWanted));
+    }
+
+    private void askIfWanted() {
+        if (clock.wantsWitness() && loop.nowMs() >= nextAskMs) {
+            nextAskMs = loop.nowMs() + ASK_EVERY_MS;
+            gateways.forEach(gateway -> gateway.send(request, ClusterClock.TOLERANCE_MS, this::hear));
+        }
+    }
+
+    private void hear(Response response) {
+        long dateMs = HttpDates.parse(response.headers().get("date"), NO_DATE);
+        if (response.status() != 0) {
+            clock.witnesses()
+                    .hearService(dateMs == NO_DATE ? OptionalLong.empty() : OptionalLong.of(dateMs + HALF_A_SECOND_MS));
+        }
+    }
+}
