@@ -10,8 +10,16 @@ import pay.tessaly.cluster.store.LogItem;
 /**
  * The entries that one node has applied as a leader since its last such object. Each shard's are in order, and have no
  * gap from one of its {@link Base bases} on, until that leader's term ends or it writes another base.
+ *
+ * @param stored the run's objects with lower numbers were all stored when this one was made. So if one is missing, it was lost
+ * @param counted for each shard that the run has led, the last entry that counted as archived by then
  */
-public record LogObject(List<Entry> entries) implements Encodable {
+public record LogObject(long stored, List<Counted> counted, List<Entry> entries) implements Encodable {
+    /** How many objects share a folder, so that a run's last one is found by two short listings. */
+    public static final int PAGE_OBJECTS = 1000;
+
+    public record Counted(int shard, long entry) {}
+
     public record Entry(int shard, LogItem item) {}
 
     /**
@@ -20,7 +28,7 @@ public record LogObject(List<Entry> entries) implements Encodable {
      */
     public record Name(long run, long number) {
         public String in(Names.Epoch epoch) {
-            return epoch.logs(run) + '/' + Names.digits(number);
+            return epoch.page(run, number / PAGE_OBJECTS) + '/' + Names.digits(number);
         }
 
         public Name next() {
@@ -30,11 +38,18 @@ public record LogObject(List<Entry> entries) implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        FeatureLevel.V0_5.writeMark(out).list(entries, (entry, to) -> entry.item.write(to.number(entry.shard)));
+        FeatureLevel.V0_5
+                .writeMark(out)
+                .number(stored)
+                .list(counted, (each, to) -> to.number(each.shard).number(each.entry))
+                .list(entries, (entry, to) -> entry.item.write(to.number(entry.shard)));
     }
 
     public static LogObject read(Decoder in) {
         FeatureLevel.readMark(in);
-        return new LogObject(in.list(from -> new Entry(from.count(), LogItem.read(from))));
+        return new LogObject(
+                in.number(),
+                in.list(from -> new Counted(from.count(), from.number())),
+                in.list(from -> new Entry(from.count(), LogItem.read(from))));
     }
 }

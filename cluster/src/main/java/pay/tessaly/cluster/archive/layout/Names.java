@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * CLUSTER/history/SHARD/FROM-TO                {@link Segment}
  * CLUSTER/epochs/EPOCH/placement/VERSION       {@link StoredPlacement}
  * CLUSTER/epochs/EPOCH/base/SHARD/ENTRY-N-RUN  {@link Base}
- * CLUSTER/epochs/EPOCH/log/RUN/N               {@link LogObject}
+ * CLUSTER/epochs/EPOCH/log/RUN/PAGE/N          {@link LogObject}
  * </pre>
  */
 public record Names(long clusterId) {
@@ -27,7 +27,7 @@ public record Names(long clusterId) {
         return numbersIn(listing).stream().map(Names::new).toList();
     }
 
-    /** The epochs, versions, runs or log objects in a listing, in its order. */
+    /** The epochs, versions, runs, pages or log objects in a listing, in its order. */
     public static List<Long> numbersIn(List<String> listing) {
         return numbersIn(listing, 1).stream().map(List::getFirst).toList();
     }
@@ -94,8 +94,12 @@ public record Names(long clusterId) {
             return root + "/log";
         }
 
-        public String logs(long run) {
+        public String pages(long run) {
             return runs() + '/' + digits(run);
+        }
+
+        public String page(long run, long page) {
+            return pages(run) + '/' + digits(page);
         }
     }
 }

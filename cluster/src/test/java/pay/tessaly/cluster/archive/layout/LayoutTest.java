@@ -29,7 +29,7 @@ class LayoutTest {
         var segment = new Segment.Name(12, 17, 1 << 22);
 
         assertThat(Segment.Name.allIn(listing(segment.in(names)), 12)).containsExactly(segment);
-        assertThat(Names.numbersIn(listing(epoch.logs(-7), epoch.logs(300)))).containsExactly(300L, -7L);
+        assertThat(Names.numbersIn(listing(epoch.pages(-7), epoch.pages(300)))).containsExactly(300L, -7L);
         assertThat(Names.clustersIn(listing(names.root(), "lost+found", "Thumbs.db")))
                 .containsExactly(names);
     }
@@ -48,7 +48,10 @@ class LayoutTest {
     void objectsReadBack() {
         var position = new LogPosition(3, 40);
         var base = new Base(new Lineage(List.of(), position), new byte[] {1}, new Segment(20, new byte[] {2, 3}));
-        var log = new LogObject(List.of(new LogObject.Entry(5, new LogItem(position, new byte[] {4}))));
+        var log = new LogObject(
+                9,
+                List.of(new LogObject.Counted(5, 39)),
+                List.of(new LogObject.Entry(5, new LogItem(position, new byte[] {4}))));
 
         assertThat(Base.read(new Decoder(base.toBytes())))
                 .usingRecursiveComparison()
