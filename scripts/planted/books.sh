@@ -3,7 +3,8 @@
 
 # The finance team's work.
 plant hold-ignored finance finance/Holds 'return stopAll() || !on(seller).isEmpty();' 'return stopAll();'
-plant tax-remitted-twice finance finance/Remittances 'remitted.add(BigInteger.valueOf(asked.amount()))' 'BigInteger.valueOf(asked.amount())'
+plant tax-remitted-twice finance finance/HeldTax '.subtract(remitted)' ''
+plant tax-adjusted-twice finance finance/HeldTax 'claimed(currency) - reading.delivered' 0
 plant adjusted-twice finance finance/Adjustments 'known != null' false
 plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
 

@@ -108,6 +108,9 @@ public final class Problem extends RuntimeException {
                         409,
                         "not_shown",
                         "the gateway doesn't show this, but promises no bounds; have an operator look before it is made anew");
+            case EXCEEDS_HELD ->
+                new Problem(409, "exceeds_held", "the amount is more than platform:tax holds in this currency");
+            case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
             case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
             case WOULD_FAIL ->
                 unavailable(

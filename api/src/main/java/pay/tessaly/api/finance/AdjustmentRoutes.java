@@ -6,11 +6,16 @@ import java.util.List;
 import java.util.Set;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.journal.Account;
@@ -19,6 +24,8 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Verdict;
 
 /** Corrections by hand. Each is a new entry, and the answer is that entry. */
 public final class AdjustmentRoutes {
@@ -53,8 +60,70 @@ public final class AdjustmentRoutes {
                 adjustment.reason(),
                 saved -> requireNonNull(PlacedEntry.read(saved).posted().entry().adjustment())
                         .reason(),
-                () -> Ledgers.write(
-                        exchange, shard, new FinanceCommand.Adjust(entry), answer -> show(exchange, seller, answer)));
+                () -> {
+                    // Only finance knows what the lost cluster adjusted, so until the resume its word counts.
+                    if (adjustment.debit() == Account.TAX
+                            && RecoveryStage.of(exchange.placement()).hasResumed()) {
+                        postIfKnown(exchange, entry, () -> claimTax(exchange, entry));
+                    } else {
+                        post(exchange, entry);
+                    }
+                });
+    }
+
+    private static void post(Exchange exchange, Entry entry) {
+        Ledgers.write(
+                exchange,
+                Ledgers.of(exchange, entry.seller()),
+                new FinanceCommand.Adjust(entry),
+                answer -> show(exchange, entry.seller(), answer));
+    }
+
+    /** A repeat takes no more tax. */
+    private static void postIfKnown(Exchange exchange, Entry entry, Runnable otherwise) {
+        exchange.reactor()
+                .router()
+                .read(
+                        Ledgers.of(exchange, entry.seller()).id(),
+                        new Query.OfFinance(Subject.ADJUSTMENT.of(entry.seller(), entry.transfer())),
+                        0,
+                        answer -> exchange.run(() -> {
+                            if (TaxWithdrawal.verdict(answer) == Verdict.OK) {
+                                post(exchange, entry);
+                            } else {
+                                otherwise.run();
+                            }
+                        }));
+    }
+
+    private static void claimTax(Exchange exchange, Entry entry) {
+        exchange.requireLevel(FeatureLevel.V0_5);
+        new TaxWithdrawal(exchange, entry.currency(), reading -> new FinanceCommand.ClaimTax(entry, reading))
+                .ask(answer -> {
+                    Verdict verdict = TaxWithdrawal.verdict(answer);
+                    if (verdict == Verdict.OK) {
+                        postClaimed(exchange, entry);
+                        return;
+                    }
+                    // Another copy of this request may be what has taken the tax.
+                    postIfKnown(exchange, entry, () -> {
+                        boolean mayLackSales = RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE;
+                        throw Problem.of(mayLackSales ? Verdict.WOULD_FAIL : verdict);
+                    });
+                });
+    }
+
+    /** The home shard will post it anyway, so a refusal here must not read as "nothing saved". */
+    private static void postClaimed(Exchange exchange, Entry entry) {
+        exchange.reactor()
+                .router()
+                .write(
+                        Ledgers.of(exchange, entry.seller()).id(),
+                        new LedgerCommand.OfFinance(new FinanceCommand.Adjust(entry)),
+                        answer -> exchange.run(() -> show(
+                                exchange,
+                                entry.seller(),
+                                Exchange.open(answer instanceof Answer.Ok ? answer : new Answer.Unknown()))));
     }
 
     private static Account account(Fields body, String field, String seller) {

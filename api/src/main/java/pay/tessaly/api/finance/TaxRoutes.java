@@ -3,7 +3,6 @@ package pay.tessaly.api.finance;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
@@ -12,14 +11,12 @@ import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
-import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
+import pay.tessaly.money.finance.HeldTax;
 import pay.tessaly.money.finance.Remittance;
-import pay.tessaly.money.finance.Remittances;
-import pay.tessaly.money.journal.Totals;
 import tools.jackson.core.JsonGenerator;
 
 /** Remittances of held tax. */
@@ -29,7 +26,7 @@ public final class TaxRoutes {
             new Route("GET", "/v1/tax-remittances/{id}", Access.READ, TaxRoutes::read),
             new Route("GET", "/v1/tax-remittances", Access.READ, TaxRoutes::list));
 
-    private static final BigInteger MORE_THAN_ANY_TAX = BigInteger.TWO.pow(126);
+    private static final HeldTax.Reading MORE_THAN_ANY_TAX = new HeldTax.Reading(BigInteger.TWO.pow(126), 0);
 
     private TaxRoutes() {}
 
@@ -42,31 +39,15 @@ public final class TaxRoutes {
         if (stage != RecoveryStage.LIVE) {
             exchange.requireLevel(FeatureLevel.V0_4);
         }
-        readCollected(exchange, currency, collected -> {
-            // Only finance knows what the lost cluster remitted. Until the resume its word counts, and until the finish
-            // no failure is saved.
-            var asked = new FinanceCommand.Remit(
-                    id, currency, amount, exchange.keyName(), stage.hasResumed() ? collected : MORE_THAN_ANY_TAX);
-            Ledgers.write(
-                    exchange,
-                    Ledgers.home(exchange),
-                    stage == RecoveryStage.LIVE ? asked : new FinanceCommand.RemitIfHeld(asked),
-                    answer -> answer(exchange, answer));
-        });
-    }
-
-    private static void readCollected(Exchange exchange, String currency, Consumer<BigInteger> then) {
-        readTotals(
-                exchange,
-                currency,
-                earlier -> readTotals(exchange, currency, later -> then.accept(Remittances.collected(earlier, later))));
-    }
-
-    private static void readTotals(Exchange exchange, String currency, Consumer<Totals> then) {
-        BalanceRoutes.sumShards(
-                exchange,
-                new Query.ShardTotals(),
-                byCurrency -> then.accept(byCurrency.getOrDefault(currency, Totals.ofAllAccounts())));
+        new TaxWithdrawal(exchange, currency, reading -> {
+                    // Only finance knows what the lost cluster remitted. Until the resume its word counts, and until
+                    // the finish
+                    // no failure is saved.
+                    var asked = new FinanceCommand.Remit(
+                            id, currency, amount, exchange.keyName(), stage.hasResumed() ? reading : MORE_THAN_ANY_TAX);
+                    return stage == RecoveryStage.LIVE ? asked : new FinanceCommand.RemitIfHeld(asked);
+                })
+                .ask(answer -> answer(exchange, Exchange.open(answer)));
     }
 
     private static void read(Exchange exchange) {

@@ -42,13 +42,20 @@ final class NoticeCourier {
             long taken = Math.max(proposed, takenByShard.getOrDefault(shard.id(), 0L));
             takenByAll = Math.min(takenByAll, taken);
             if (taken < notices.last() && asked.add(shard.id())) {
-                List<FinanceCommand> lacking = notices.after(taken);
+                List<FinanceCommand> lacking = notices.after(taken).stream()
+                        .filter(notice -> concerns(notice, shard, placement))
+                        .toList();
                 send(shard.id(), new FinanceCommand.Notify(lacking), notices.last());
             }
         }
         while (proposed < takenByAll) {
             propose.accept(new FinanceCommand.Delivered(++proposed));
         }
+    }
+
+    private static boolean concerns(FinanceCommand notice, Shard shard, Placement placement) {
+        return !(notice instanceof FinanceCommand.Adjust adjust)
+                || placement.owner(ShardKinds.LEDGER, adjust.entry().seller()).id() == shard.id();
     }
 
     private void send(int shard, FinanceCommand command, long upTo) {

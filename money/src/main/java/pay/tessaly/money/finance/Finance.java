@@ -29,6 +29,7 @@ public final class Finance implements Encodable {
     private final Sweeps sweeps;
     private final Runs runs;
     private final Schedules schedules;
+    private final HeldTax heldTax;
     private final Remittances remittances;
     private final Adjustments adjustments;
 
@@ -43,13 +44,15 @@ public final class Finance implements Encodable {
         sweeps = new Sweeps(history, level, journal, isUsed, payer, holds);
         runs = new Runs(history, notices);
         schedules = new Schedules(history, runs);
-        remittances = new Remittances(history, journal);
+        heldTax = new HeldTax(history, journal, notices);
+        remittances = new Remittances(history, journal, heldTax);
         adjustments = new Adjustments(history, journal);
     }
 
     public Reply apply(FinanceCommand command, long nowMs, Effects effects) {
         return switch (command) {
             case FinanceCommand.Adjust adjust -> adjustments.post(adjust.entry(), nowMs);
+            case FinanceCommand.ClaimTax claim -> heldTax.claim(claim.entry(), claim.reading());
             case FinanceCommand.Remit remit -> remittances.remit(remit, true, nowMs);
             case FinanceCommand.RemitIfHeld(FinanceCommand.Remit remit) -> remittances.remit(remit, false, nowMs);
             case FinanceCommand.PlaceHold place -> holds.place(place, nowMs);
@@ -90,6 +93,7 @@ public final class Finance implements Encodable {
                 });
             case UNPAID -> sweeps.unpaidBy(id).page(query.from(), query.limit(), Unpaid::read);
             case NOTICES -> Reply.of(out -> out.number(notices.delivered()).number(notices.last()));
+            case DELIVERED_TAX_CLAIMS -> Reply.of(out -> out.number(heldTax.delivered(id)));
             case SCHEDULE -> found(schedules.find(id));
             case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));
         };

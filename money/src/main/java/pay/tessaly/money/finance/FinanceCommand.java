@@ -1,10 +1,10 @@
 package pay.tessaly.money.finance;
 
-import java.math.BigInteger;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Verdict;
@@ -13,20 +13,37 @@ import pay.tessaly.money.saga.Verdict;
 public sealed interface FinanceCommand extends Encodable {
     record Adjust(Entry entry) implements FinanceCommand {}
 
-    /** @param collected as {@link Remittances#collected} gives it */
-    record Remit(String id, String currency, long amount, String keyName, BigInteger collected)
-            implements FinanceCommand {
-        private void writeTerms(Encoder out) {
-            out.text(id).text(currency).number(amount).text(keyName).bytes(collected.toByteArray());
-        }
-
-        private static Remit readTerms(Decoder in) {
-            return new Remit(in.text(), in.text(), in.number(), in.text(), in.bigInteger());
+    /** An adjustment that debits tax, on its way through the home shard. */
+    record ClaimTax(Entry entry, HeldTax.Reading reading) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_5;
         }
     }
 
-    /** The same request, except that a failure isn't saved, and is answered with {@link Verdict#WOULD_FAIL}. Since V0_4. */
-    record RemitIfHeld(Remit asked) implements FinanceCommand {}
+    record Remit(String id, String currency, long amount, String keyName, HeldTax.Reading reading)
+            implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return reading.delivered() == 0 ? FeatureLevel.V0_2 : FeatureLevel.V0_5;
+        }
+
+        private void writeTerms(Encoder out) {
+            reading.write(out.text(id).text(currency).number(amount).text(keyName));
+        }
+
+        private static Remit readTerms(Decoder in) {
+            return new Remit(in.text(), in.text(), in.number(), in.text(), HeldTax.Reading.read(in));
+        }
+    }
+
+    /** The same request, except that a failure isn't saved, and is answered with {@link Verdict#WOULD_FAIL}. */
+    record RemitIfHeld(Remit asked) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return asked.since().atLeast(FeatureLevel.V0_5) ? FeatureLevel.V0_5 : FeatureLevel.V0_4;
+        }
+    }
 
     record PlaceHold(String seller, String id, String reason, String keyName) implements FinanceCommand {}
 
@@ -56,13 +73,29 @@ public sealed interface FinanceCommand extends Encodable {
     /** Every ledger shard has this one of the {@link Notices}. */
     record Delivered(long number) implements FinanceCommand {}
 
-    /** Several {@link Notices} in one commit, so that a run takes no step between its start and its cancel. Since V0_4. */
-    record Notify(List<FinanceCommand> notices) implements FinanceCommand {}
+    /** Several {@link Notices} in one commit, so that a run takes no step between its start and its cancel. */
+    record Notify(List<FinanceCommand> notices) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return notices.stream().anyMatch(notice -> notice.since().atLeast(FeatureLevel.V0_5))
+                    ? FeatureLevel.V0_5
+                    : FeatureLevel.V0_4;
+        }
+    }
+
+    /** A shard below this level can't read it. */
+    default FeatureLevel since() {
+        return FeatureLevel.V0_2;
+    }
 
     @Override
     default void write(Encoder out) {
         switch (this) {
             case Adjust(Entry entry) -> entry.write(out.number(0));
+            case ClaimTax(Entry entry, HeldTax.Reading reading) -> {
+                entry.write(out.number(17));
+                reading.write(out);
+            }
             case Remit remit -> remit.writeTerms(out.number(1));
             case RemitIfHeld(Remit asked) -> asked.writeTerms(out.number(16));
             case PlaceHold(String seller, String id, String reason, String keyName) ->
@@ -111,6 +144,7 @@ public sealed interface FinanceCommand extends Encodable {
             case 13 -> new StartDueRuns();
             case 14 -> new Delivered(in.number());
             case 16 -> new RemitIfHeld(Remit.readTerms(in));
+            case 17 -> new ClaimTax(Entry.read(in), HeldTax.Reading.read(in));
             default -> throw MalformedException.unknown("finance command", tag);
         };
     }

@@ -22,7 +22,9 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** A page of this shard's {@link Unpaid} sellers of a run. Since V0_3. */
         UNPAID,
         /** How many {@link Notices} every shard has, and how many there are. Since V0_4. */
-        NOTICES;
+        NOTICES,
+        /** {@link HeldTax#delivered} of the currency that is the id. Since V0_5. */
+        DELIVERED_TAX_CLAIMS;
 
         static final List<Subject> ALL = List.of(values());
 

@@ -9,7 +9,8 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
 /**
- * The home shard's outbox: commands that every ledger shard must get, in order. Each is committed with its cause, so no
+ * The home shard's outbox: commands that every ledger shard must get, in order. An adjustment goes only to its seller's.
+ * Each is committed with its cause, so no
  * crash can leave a run or a hold on only some shards.
  */
 public final class Notices implements Encodable {

@@ -1,41 +1,27 @@
 package pay.tessaly.money.finance;
 
-import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Split;
-import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
-/**
- * Tax is collected on every ledger shard, but remitted only on the home shard, whose own slice goes negative. So a
- * remittance is one entry, and no two of them can count on the same tax.
- */
-public final class Remittances {
+/** Posts each remittance of {@link HeldTax} once, or saves that it failed. */
+final class Remittances {
     private final Filed<Remittance> filed;
     private final Journal journal;
+    private final HeldTax held;
     final Trail ids;
 
-    Remittances(ShardHistory history, Journal journal) {
+    Remittances(ShardHistory history, Journal journal, HeldTax held) {
         filed = new Filed<>(history, "tax", Remittance::read);
         ids = Trail.named(history, "tax");
         this.journal = journal;
-    }
-
-    /**
-     * The tax ever collected and not given back, from two reads of all shards, one after the other. A read isn't of
-     * one instant, but credits and debits only grow, so this is at most what was true between the two.
-     */
-    public static BigInteger collected(Totals earlier, Totals later) {
-        return earlier.credits(Account.TAX)
-                .subtract(later.debits(Account.TAX))
-                .add(later.credits(Account.TAX_REMITTED));
+        this.held = held;
     }
 
     @Nullable
@@ -50,11 +36,12 @@ public final class Remittances {
                     ? Reply.of(known)
                     : Verdict.ID_REUSED;
         }
-        BigInteger remitted = journal.shardTotals()
-                .getOrDefault(asked.currency(), Totals.ofAllAccounts())
-                .credits(Account.TAX_REMITTED);
+        Verdict verdict = held.check(asked.currency(), asked.amount(), asked.reading());
+        if (verdict == Verdict.READ_AGAIN) {
+            return verdict;
+        }
         long position = Remittance.REFUSED;
-        if (remitted.add(BigInteger.valueOf(asked.amount())).compareTo(asked.collected()) <= 0) {
+        if (verdict == Verdict.OK) {
             Split amount = Split.whole(asked.amount());
             position = journal.post(
                     new Entry(EntryKind.TAX_REMITTED, "", asked.currency(), amount, "", asked.id(), ""), nowMs);

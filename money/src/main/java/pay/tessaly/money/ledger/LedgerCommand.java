@@ -151,9 +151,7 @@ public sealed interface LedgerCommand extends Command {
     record OfFinance(FinanceCommand command) implements LedgerCommand {
         @Override
         public FeatureLevel since() {
-            return command instanceof FinanceCommand.Notify || command instanceof FinanceCommand.RemitIfHeld
-                    ? FeatureLevel.V0_4
-                    : FeatureLevel.V0_2;
+            return command.since();
         }
 
         @Override

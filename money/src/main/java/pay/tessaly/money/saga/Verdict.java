@@ -26,7 +26,10 @@ public enum Verdict implements Reply {
     /** After a restore: the gateway has no trace of the request. */
     NEVER_MADE,
     /** The same, from a gateway whose search proves nothing. */
-    NOT_SHOWN;
+    NOT_SHOWN,
+    EXCEEDS_HELD,
+    /** What the command says of other shards may be out of date, and the decision would rest on it. */
+    READ_AGAIN;
 
     public static final List<Verdict> ALL = List.of(values());
 

@@ -20,6 +20,8 @@ import pay.tessaly.money.finance.FinanceCommand.StartDueRuns;
 import pay.tessaly.money.finance.FinanceCommand.StartSweep;
 import pay.tessaly.money.finance.FinanceCommand.StopSweep;
 import pay.tessaly.money.finance.Progress.Fate;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Adjustment;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
@@ -29,6 +31,8 @@ import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
 
 class FinanceTest {
     private static final Terms TERMS = new Terms("USD", 100);
@@ -178,9 +182,45 @@ class FinanceTest {
     }
 
     private boolean remit(String id, long amount, long collected) {
-        var command = new Remit(id, "USD", amount, "key", BigInteger.valueOf(collected));
+        var command = new Remit(id, "USD", amount, "key", reading(collected, 0));
         apply(command);
         return Remittance.read(Desk.open(desk.apply(command))).position() != Remittance.REFUSED;
+    }
+
+    @Test
+    void anAdjustmentUnderWayDelaysWhoeverWantsTheSameTaxAndFailsNobody() {
+        desk.ledger().upgrade(FeatureLevel.V0_5);
+        assertThat(claim("big", 101, reading(100, 0))).isEqualTo(Verdict.EXCEEDS_HELD);
+        assertThat(claim("first", 60, reading(100, 0))).isEqualTo(Verdict.OK);
+        desk.restart();
+        assertThat(claim("second", 41, reading(100, 0))).isEqualTo(Verdict.READ_AGAIN);
+        assertThat(desk.apply(new Remit("r", "USD", 41, "key", reading(100, 0))))
+                .isEqualTo(Verdict.READ_AGAIN);
+        assertThat(claim("second", 40, reading(40, 0)))
+                .as("first is counted twice")
+                .isEqualTo(Verdict.READ_AGAIN);
+        assertThat(deliveredClaims()).isZero();
+
+        apply(finance().notices().after(0).getFirst(), new FinanceCommand.Delivered(1));
+        assertThat(deliveredClaims()).isEqualTo(60);
+        assertThat(claim("second", 41, reading(100, 0))).as("a late copy").isEqualTo(Verdict.READ_AGAIN);
+        assertThat(claim("second", 41, reading(40, 60))).isEqualTo(Verdict.EXCEEDS_HELD);
+        assertThat(claim("second", 40, reading(40, 60))).isEqualTo(Verdict.OK);
+    }
+
+    private Reply claim(String id, long amount, HeldTax.Reading reading) {
+        var note = new Adjustment(Account.TAX, Account.FEES, "why", "key");
+        var entry = new Entry(EntryKind.ADJUSTMENT, "s", "USD", Split.whole(amount), "", id, "", note);
+        return desk.apply(new FinanceCommand.ClaimTax(entry, reading));
+    }
+
+    private long deliveredClaims() {
+        return Desk.open(finance().answer(FinanceQuery.Subject.DELIVERED_TAX_CLAIMS.of("USD")))
+                .number();
+    }
+
+    private static HeldTax.Reading reading(long collected, long delivered) {
+        return new HeldTax.Reading(BigInteger.valueOf(collected), delivered);
     }
 
     @Test
@@ -192,7 +232,7 @@ class FinanceTest {
         later.post(entry(EntryKind.REFUND_RESERVED, 30));
         later.post(entry(EntryKind.TAX_REMITTED, 5));
 
-        assertThat(Remittances.collected(earlier, later)).isEqualTo(70);
+        assertThat(HeldTax.collected(earlier, later)).isEqualTo(70);
     }
 
     private static Entry entry(EntryKind kind, long tax) {

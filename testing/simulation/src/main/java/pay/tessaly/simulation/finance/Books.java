@@ -14,6 +14,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Checks what the finance team was told against the whole journal and the gateway's record. */
 final class Books {
+    static final String TAX = "/v1/accounts/platform:tax?currency=USD";
     private static final int LAST_MINIMUM = 100;
 
     private final World world;
@@ -106,8 +107,17 @@ final class Books {
             }
         }
         checkSame("remittances", posted, with(journal, "kind", "tax_remitted"));
-        JsonNode tax = client.get("/v1/accounts/platform:tax?currency=USD");
-        Violation.unless(tax.path("balance").asLong() >= 0, "more tax was remitted than held: %s", tax);
+        Reply tax = client.await("GET", TAX, "");
+        checkHeld(tax, tax);
+    }
+
+    /** A sum over shards isn't of one instant, so the debits of one read are held against the credits of the next. */
+    static void checkHeld(Reply earlier, Reply later) {
+        Violation.unless(
+                earlier.body().required("debits").asLong()
+                        <= later.body().required("credits").asLong(),
+                "more tax was taken than held: %s",
+                earlier);
     }
 
     void checkAdjustments(List<Reply> replies) {

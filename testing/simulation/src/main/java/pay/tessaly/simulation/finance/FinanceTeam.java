@@ -39,7 +39,7 @@ public final class FinanceTeam implements Scenario {
         time.repeat(3000, world::isFaulty, this::startRun);
         time.repeat(8000, world::isFaulty, this::schedule);
         time.repeat(2000, world::isFaulty, this::hold);
-        time.repeat(1000, world::isFaulty, this::remit);
+        time.repeat(1000, world::isFaulty, this::takeTax);
         time.repeat(1000, world::isFaulty, this::adjust);
         time.repeat(1000, world::isFaulty, this::readStatement);
         time.repeat(2000, world::isFaulty, this::verify);
@@ -98,11 +98,38 @@ public final class FinanceTeam implements Scenario {
                         }))));
     }
 
-    private void remit() {
-        String body = "{'currency':'USD','amount':" + time.between(10, 2000) + '}';
-        for (int racer = 0; racer < 2; racer++) {
-            call("PUT", "/v1/tax-remittances/" + newId(), body, remittances::add);
+    /** Remittances and adjustments race for the same tax. */
+    private void takeTax() {
+        long amount = time.between(10, 2000);
+        for (int racer = 0; racer < 3; racer++) {
+            if (time.chance(0.5)) {
+                String body = "{'currency':'USD','amount':" + amount + '}';
+                call("PUT", "/v1/tax-remittances/" + newId(), body, remittances::add);
+            } else {
+                adjustTax(amount);
+            }
         }
+    }
+
+    private void adjustTax(long amount) {
+        String body = """
+                {"debit": "platform:tax", "credit": "platform:fees", "currency": "USD", "amount": %d, "reason": "no tax"}""".formatted(amount);
+        String path = "/v1/sellers/" + time.any(SELLERS) + "/adjustments/" + newId();
+        open++;
+        world.client().insist("PUT", path, body, reply -> {
+            open--;
+            Violation.unless(
+                    reply.isSuccess() || reply.text("code").equals("exceeds_held"), "a call failed: %s", reply);
+            time.count("adjustments of tax " + (reply.isSuccess() ? "posted" : "refused"), 1);
+            if (reply.isSuccess()) {
+                adjustments.add(reply);
+                call(
+                        "GET",
+                        Books.TAX,
+                        "",
+                        earlier -> call("GET", Books.TAX, "", later -> Books.checkHeld(earlier, later)));
+            }
+        });
     }
 
     private void adjust() {

@@ -40,6 +40,28 @@ class RepeatedFinanceTest {
     }
 
     @Test
+    void anAdjustmentTakesOnlyTaxThatIsHeldUnlessTheLostClusterMadeIt() {
+        shop.backUp();
+        shop.call("PUT", "/v1/checkouts/c?wait=5", TAXED);
+        assertThat(adjustTax("typo", 401).text("code")).isEqualTo("exceeds_held");
+        assertThat(adjustTax("one", 300).status()).isEqualTo(200);
+        assertThat(adjustTax("two", 100).status()).isEqualTo(200);
+        assertThat(adjustTax("one", 300).status()).as("a repeat").isEqualTo(200);
+        assertThat(adjustTax("one", 301).text("code")).isEqualTo("id_reused");
+        assertThat(adjustTax("three", 1).text("code")).isEqualTo("exceeds_held");
+        assertThat(remit().text("reason")).isEqualTo("exceeds_held");
+        shop.restore();
+
+        assertThat(adjustTax("one", 300).status()).isEqualTo(200);
+    }
+
+    private Reply adjustTax(String id, long amount) {
+        String body = """
+                {"debit": "platform:tax", "credit": "seller:a:payable", "currency": "USD", "amount": %d, "reason": "exempt"}""".formatted(amount);
+        return shop.world.client().await("PUT", "/v1/sellers/a/adjustments/" + id, body);
+    }
+
+    @Test
     void aScheduleThatIsStoppedAgainBeforeThePromotionPaysNobody() {
         scheduleAndLose();
         shop.call("DELETE", "/v1/payout-schedules/daily", "");
