@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.directory.ClusterStatus;
 import pay.tessaly.cluster.directory.DirectoryQuery;
@@ -31,12 +30,12 @@ public final class ClusterInspector {
     /** Gives the status, and whether it is the directory's. Otherwise it is the nodes' own word, on this node's placement. */
     public void status(Exchange exchange, BiConsumer<ClusterStatus, Boolean> then) {
         Runnable askNodes = () -> onFirstReactor(exchange, census::take, status -> then.accept(status, false));
-        if (hasCensus() && node.view().liveLeader(Shard.DIRECTORY_ID) == Shard.NO_REPLICA_ID) {
+        if (node.view().liveLeader(Shard.DIRECTORY_ID) == Shard.NO_REPLICA_ID) {
             askNodes.run();
             return;
         }
         exchange.reactor().router().read(Shard.DIRECTORY_ID, new DirectoryQuery.Status(), 0, answer -> {
-            if (answer instanceof Answer.Ok || !hasCensus()) {
+            if (answer instanceof Answer.Ok) {
                 exchange.run(() -> then.accept(ClusterStatus.read(Exchange.body(answer)), true));
             } else {
                 askNodes.run();
@@ -46,9 +45,6 @@ public final class ClusterInspector {
 
     /** Lets the shards that have no leader go on without this node. */
     public void startWithout(Exchange exchange, String name) {
-        if (!hasCensus()) {
-            throw new Problem(409, "cannot_change_node", "every node must run release 0.3 first");
-        }
         onFirstReactor(exchange, census::take, status -> {
             int[] leaders = status.leaders();
             List<Integer> stopped = status.placement().shards().stream()
@@ -91,9 +87,5 @@ public final class ClusterInspector {
                         .loop()
                         .execute(() -> exchange.run(() ->
                                 then.accept(new ClusterStatus(exchange.placement(), replies.byNode(), Map.of()))))));
-    }
-
-    private boolean hasCensus() {
-        return node.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
     }
 }

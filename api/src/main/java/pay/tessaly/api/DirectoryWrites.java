@@ -1,13 +1,11 @@
 package pay.tessaly.api;
 
 import java.nio.ByteBuffer;
-import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Member;
@@ -40,11 +38,7 @@ public record DirectoryWrites(Exchange exchange) {
      * @param changes may throw a refusal
      */
     public void revise(String prefix, Function<Placement, Map<String, String>> changes, Runnable then) {
-        if (exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
-            revise(idFor(prefix), prefix, changes, MAX_REVISIONS, then);
-        } else {
-            configureEach(changes.apply(exchange.placement()).entrySet().iterator(), then);
-        }
+        revise(idFor(prefix), prefix, changes, MAX_REVISIONS, then);
     }
 
     private void revise(
@@ -57,15 +51,6 @@ public record DirectoryWrites(Exchange exchange) {
             long version = answer.number();
             await(version, MAX_POLLS, answer.flag() ? then : () -> revise(id, prefix, changes, triesLeft - 1, then));
         });
-    }
-
-    private void configureEach(Iterator<Map.Entry<String, String>> changes, Runnable then) {
-        if (changes.hasNext()) {
-            Map.Entry<String, String> next = changes.next();
-            configure(next.getKey(), next.getValue(), () -> configureEach(changes, then));
-        } else {
-            then.run();
-        }
     }
 
     public void setState(String node, Member.State state, Runnable then) {

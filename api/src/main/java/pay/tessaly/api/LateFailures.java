@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -14,11 +13,11 @@ import tools.jackson.core.JsonGenerator;
 
 /** Which of a checkout's captures and refunds failed after succeeding. Their own status never shows that. */
 public record LateFailures(Set<String> operations) {
-    /** A shard of an earlier release can't be asked, so none is shown until the upgrade is over. */
+
     public static void read(Exchange exchange, String checkout, Stream<Step> steps, Consumer<LateFailures> then) {
         List<String> made =
                 steps.filter(Step::hasSucceeded).map(Step::operation).toList();
-        if (made.isEmpty() || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+        if (made.isEmpty()) {
             then.accept(new LateFailures(Set.of()));
             return;
         }

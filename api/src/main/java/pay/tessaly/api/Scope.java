@@ -3,7 +3,6 @@ package pay.tessaly.api;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 
 /** What a key may do. */
@@ -55,11 +54,6 @@ public enum Scope {
 
     private static boolean givesMoneyBack(String path) {
         return path.endsWith("/cancel") || path.endsWith("refunds/{id}");
-    }
-
-    /** Release 0.2 can't read a key of a scope that it lacks. */
-    public FeatureLevel since() {
-        return this == SUPPORT || this == METRICS ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
     }
 
     /** A checkout's entries are part of the ledger: they show fees, adjustments and what finance did about a break. */

@@ -11,7 +11,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
@@ -37,7 +36,7 @@ public final class RestoreRoutes {
     private static void show(Exchange exchange) {
         requireRestored(exchange);
         long backupAtMs = RecoveryStage.backupAtMs(exchange.placement());
-        exchange.requireLevel(FeatureLevel.V0_4);
+
         RecoveryProgress.read(
                 exchange,
                 requireNonNullElse(exchange.target().parameter("after"), ""),
@@ -192,7 +191,6 @@ public final class RestoreRoutes {
         if (stage(exchange) == RecoveryStage.STANDBY) {
             throw new Problem(409, "not_promoted", "stop the original for good, and run `tpay promote` first");
         }
-        exchange.requireLevel(FeatureLevel.V0_4);
     }
 
     private static RecoveryStage stage(Exchange exchange) {

@@ -10,7 +10,6 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.metrics.NodeMeters;
@@ -53,10 +52,8 @@ public final class ConsoleRoutes {
                     .writeStringProperty("node", node.self().name())
                     .writeBooleanProperty("sandbox", sandbox)
                     .writePOJOProperty("minor_digits", unusualMinorDigits());
-            // An older node's console doesn't number its requests, so one that is sent again there would be made twice.
-            if (placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
-                json.writeStringProperty("history", HexFormat.of().toHexDigits((int) placement.clusterId()));
-            }
+
+            json.writeStringProperty("history", HexFormat.of().toHexDigits((int) placement.clusterId()));
         });
     }
 

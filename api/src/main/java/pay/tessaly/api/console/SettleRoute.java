@@ -8,7 +8,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.gateway.ManualSettlement.Report;
 import pay.tessaly.engine.gateway.ManualSettlement.Status;
@@ -34,10 +33,6 @@ final class SettleRoute {
         Fields body = exchange.body(FIELDS);
         String reference = body.text("reference");
         ManualSettlement asked = parse(body, new References(exchange.placement().clusterName()));
-        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
-            throw Problem.unavailable(
-                    "this needs every node to run release " + FeatureLevel.V0_3.release() + " or later");
-        }
         OperationRef ref = asked.ref();
         if (!body.has("attempt")) {
             LOG.atInfo()

@@ -14,7 +14,6 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.gather.Topic;
@@ -84,7 +83,7 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
         if (!parts.matches()) {
             throw Problem.invalid("after", "is not a cursor of this list");
         }
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         return new WaitRank(Long.parseLong(parts.group(1)), parts.group(2));
     }
 

@@ -7,7 +7,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -49,7 +48,6 @@ public final class AccountSearch {
         }
         shard = (int) place[0];
         row = (int) place[1];
-        exchange.requireLevel(FeatureLevel.V0_3);
     }
 
     private void step() {

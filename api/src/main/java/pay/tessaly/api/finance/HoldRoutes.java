@@ -57,7 +57,7 @@ public record HoldRoutes(boolean forAll) {
                 throw new Problem(
                         409, "already_released", "the hold with this id was released; a new one needs a new id");
             }
-            if (forAll && hold.released() && NoticeWait.isPossible(exchange)) {
+            if (forAll && hold.released()) {
                 // A copy from here could overtake the cancel of a run that the hold keeps waiting.
                 NoticeWait.await(exchange, () -> exchange.json(200, json -> show(hold, json)));
             } else if (forAll) {

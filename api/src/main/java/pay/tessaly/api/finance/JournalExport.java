@@ -10,7 +10,6 @@ import pay.tessaly.api.Target;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.JournalPage;
@@ -85,9 +84,6 @@ public final class JournalExport {
         int limit = target.whole("limit", 1, csv ? Ledgers.MAX_LIMIT : MAX_LIMIT, DEFAULT_LIMIT);
         List<Shard> shards = exchange.placement().shards(ShardKinds.LEDGER);
         Span timesMs = Times.period(target);
-        if (!timesMs.equals(JournalPage.ALL_TIMES)) {
-            exchange.requireLevel(FeatureLevel.V0_3);
-        }
         var pager = new FeedPager<>(exchange, new Entries(timesMs), shards, index -> index % parts == part, limit);
         PeriodClose.await(
                 exchange,

@@ -3,7 +3,6 @@ package pay.tessaly.api.finance;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
@@ -22,11 +21,6 @@ final class NoticeWait {
         this.exchange = exchange;
         this.then = then;
         endMs = exchange.reactor().loop().nowMs() + LIMIT_MS;
-    }
-
-    /** A home shard of an earlier release can't be asked. */
-    static boolean isPossible(Exchange exchange) {
-        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4);
     }
 
     /** For a request whose write is saved, so any failure is a 504. */

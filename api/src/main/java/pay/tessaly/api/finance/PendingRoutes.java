@@ -8,7 +8,6 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
-import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -30,21 +29,23 @@ public final class PendingRoutes {
     private static void release(Exchange exchange) {
         String id = exchange.id(3, "id");
         String seller = exchange.id(5, "seller");
-        boolean hasResumed = RecoveryStage.of(exchange.placement()).hasResumed();
-        exchange.requireLevel(hasResumed ? FeatureLevel.V0_3 : FeatureLevel.V0_4);
-        Query.Until until =
-                exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4) ? Query.Until.KNOWN : Query.Until.NOW;
-        exchange.read(exchange.placement().owner(ShardKinds.CHECKOUT, id), new Query.Find(id, until, 0), found -> {
-            requireDeferredSale(Checkout.read(id, found), seller);
-            exchange.write(Ledgers.of(exchange, seller), new LedgerCommand.Release(id, seller), answer -> {
-                if (!answer.flag()) {
-                    // An earlier copy of the command may yet arrive behind the sale.
-                    throw new Problem(
-                            504, "outcome_unknown", "the leg's sale is on its way to the ledger; send it again");
-                }
-                exchange.json(200, json -> view(Funds.read(answer), json));
-            });
-        });
+
+        exchange.read(
+                exchange.placement().owner(ShardKinds.CHECKOUT, id),
+                new Query.Find(id, Query.Until.KNOWN, 0),
+                found -> {
+                    requireDeferredSale(Checkout.read(id, found), seller);
+                    exchange.write(Ledgers.of(exchange, seller), new LedgerCommand.Release(id, seller), answer -> {
+                        if (!answer.flag()) {
+                            // An earlier copy of the command may yet arrive behind the sale.
+                            throw new Problem(
+                                    504,
+                                    "outcome_unknown",
+                                    "the leg's sale is on its way to the ledger; send it again");
+                        }
+                        exchange.json(200, json -> view(Funds.read(answer), json));
+                    });
+                });
     }
 
     private static void requireDeferredSale(Checkout checkout, String seller) {
@@ -63,7 +64,7 @@ public final class PendingRoutes {
     private static void read(Exchange exchange) {
         String seller = exchange.id(5, "seller");
         var query = new LedgerQuery.FundsOf(exchange.id(3, "id"), seller);
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         Ledgers.ask(
                 exchange,
                 Ledgers.of(exchange, seller),
@@ -74,7 +75,7 @@ public final class PendingRoutes {
     private static void list(Exchange exchange) {
         String seller = exchange.id(3, "seller");
         var query = new LedgerQuery.PendingLegs(seller, Ledgers.after(exchange), Ledgers.limit(exchange));
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         Ledgers.ask(
                 exchange,
                 Ledgers.of(exchange, seller),

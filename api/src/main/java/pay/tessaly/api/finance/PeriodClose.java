@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -27,8 +26,7 @@ public final class PeriodClose {
 
     /** @param then is told whether the period is closed. One that isn't near its end is read as it stands */
     public static void await(Exchange exchange, List<Shard> ledgers, long endMs, Consumer<Boolean> then) {
-        if (endMs > exchange.reactor().loop().wallMs() + MAX_SKEW_MS
-                || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+        if (endMs > exchange.reactor().loop().wallMs() + MAX_SKEW_MS) {
             then.accept(false);
         } else {
             poll(exchange, ledgers, endMs, exchange.reactor().loop().nowMs(), () -> then.accept(true));

@@ -56,7 +56,7 @@ public final class RunRoutes {
         Ledgers.write(exchange, Ledgers.home(exchange), command, answer -> {
             Run run = Run.read(answer);
             Runnable respond = () -> exchange.json(run.isFinal() ? 200 : 202, json -> show(run, json));
-            if (command instanceof FinanceCommand.CancelRun && !run.isFinal() && NoticeWait.isPossible(exchange)) {
+            if (command instanceof FinanceCommand.CancelRun && !run.isFinal()) {
                 NoticeWait.await(exchange, respond);
             } else {
                 respond.run();

@@ -6,7 +6,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.LeaderZone;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.engine.json.Json;
@@ -38,7 +37,7 @@ final class LeaderZoneRoutes {
                             ? "zone must be a node's zone, and no node was started with --zone"
                             : "zone must be one of " + String.join(", ", zones));
         }
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         configure(exchange, zone);
     }
 

@@ -4,7 +4,6 @@ import java.util.Set;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.shard.ShardKinds;
 
@@ -25,7 +24,7 @@ final class ShardCountRoutes {
         if (count < now) {
             throw body.invalid("count", "must be at least " + now + ", since shards can't be merged");
         }
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         configure(exchange, count);
     }
 

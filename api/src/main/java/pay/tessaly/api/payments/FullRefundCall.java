@@ -11,7 +11,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.json.Json;
@@ -37,7 +36,6 @@ public final class FullRefundCall {
         checkout = exchange.id(3, "checkout");
         id = exchange.id(5, "id");
         deadlineMs = SagaCall.deadlineOf(exchange);
-        exchange.requireLevel(FeatureLevel.V0_3);
     }
 
     public static List<Route> routes(ResentPayments resent) {

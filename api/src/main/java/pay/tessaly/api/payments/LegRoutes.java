@@ -6,7 +6,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LegTerms;
@@ -46,7 +45,7 @@ public final class LegRoutes {
 
     /** A call on the checkout whose wait and status code go by this seller's leg. */
     static SagaCall<Checkout> about(Exchange exchange, String seller) {
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         return PaymentRoutes.checkout(exchange).aboutLeg(seller);
     }
 }

@@ -6,7 +6,6 @@ import java.util.Map;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Valid;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.money.checkout.Metadata;
 import pay.tessaly.money.checkout.RefundNote;
@@ -34,9 +33,6 @@ final class Notes {
         if (bytes > Metadata.MAX_BYTES) {
             throw body.invalid("metadata", "must have at most " + Metadata.MAX_BYTES + " bytes of names and values");
         }
-        if (!pairs.isEmpty()) {
-            exchange.requireLevel(FeatureLevel.V0_3);
-        }
         return new Metadata(pairs);
     }
 
@@ -57,15 +53,10 @@ final class Notes {
         return saved.reason().equals(asked.reason()) && saved.metadata().equals(asked.metadata());
     }
 
-    /** During an upgrade a plain refund goes on as before, without its key's name. */
     static RefundNote ofRefund(Exchange exchange, Fields body) {
         String reason = body.has("refund_reason")
                 ? Valid.text("refund_reason", body.text("refund_reason"), MAX_TEXT_CHARS)
                 : "";
-        RefundNote note = new RefundNote(reason, metadata(exchange, body), exchange.keyName());
-        if (note.hasContent()) {
-            exchange.requireLevel(FeatureLevel.V0_3);
-        }
-        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3) ? note : RefundNote.NONE;
+        return new RefundNote(reason, metadata(exchange, body), exchange.keyName());
     }
 }

@@ -11,7 +11,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -91,7 +90,6 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
     public void write(Exchange exchange, Shard shard, CheckoutCommand.RefundAll all, Consumer<Decoder> then) {
         Runnable asNew = () -> exchange.write(shard, all, then);
         ifUnknown(exchange, shard, find(FullRefund.key(all.checkout(), all.id())), asNew, () -> {
-            exchange.requireLevel(FeatureLevel.V0_4);
             exchange.read(shard, new Query.Find(all.checkout(), Query.Until.KNOWN, 0), saved -> {
                 Order order = Checkout.read(all.checkout(), saved).order();
                 List<Command> bookings = new ArrayList<>();
@@ -151,7 +149,6 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
     /** After the resume, searches for requests that are then refused would use up the gateway's rate limit. */
     private static Query findOrAdmit(Exchange exchange, String key, @Nullable Order order) {
         return RecoveryStage.of(exchange.placement()) == RecoveryStage.SEARCHING
-                        && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4)
                 ? new Query.FindOrAdmit(key, order)
                 : find(key);
     }

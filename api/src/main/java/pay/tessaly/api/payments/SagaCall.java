@@ -11,7 +11,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -66,11 +65,7 @@ final class SagaCall<S extends Saga> {
             case null -> Query.Until.FINAL;
             case "final" -> Query.Until.FINAL;
             case "authorized" -> forCheckout(Query.Until.AUTHORIZED);
-            case "action" ->
-                forCheckout(
-                        exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)
-                                ? Query.Until.ACTION
-                                : Query.Until.AUTHORIZED);
+            case "action" -> forCheckout(Query.Until.ACTION);
             default -> throw Problem.invalid("until", "must be action, authorized or final");
         };
     }

@@ -11,7 +11,6 @@ import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.backoffice.search.Term;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.InspectionQuery;
@@ -49,8 +48,7 @@ public final class SearchRoutes {
     /** Pending calls are asked for first, so that one which ends meanwhile is in the index. Several records of one checkout may have the operation. */
     private static void byOperation(Exchange exchange, String operation) {
         List<Shard> shards = shards(exchange);
-        boolean asksPending = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4)
-                && exchange.target().parameter("after") == null;
+        boolean asksPending = exchange.target().parameter("after") == null;
         exchange.readEach(
                 asksPending ? shards : List.of(),
                 new Query.Inspect(new InspectionQuery.PendingAs(operation)),
@@ -97,7 +95,7 @@ public final class SearchRoutes {
     /** Unlike a search, this list never leaves out a refund that a client has been told of. */
     private static void refunds(Exchange exchange) {
         String id = exchange.id(3, "id");
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         exchange.read(ownerOf(exchange, id), new Query.Find(id, Query.Until.NOW, 0), _ -> {
             Shard owner = ownerOf(exchange, id);
             new OrderSearch(exchange, List.of(owner), new Term(Term.Field.REFUNDS_OF, id)).run(page -> {
@@ -125,7 +123,7 @@ public final class SearchRoutes {
     }
 
     private static List<Shard> shards(Exchange exchange) {
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         return exchange.placement().shards(ShardKinds.CHECKOUT);
     }
 

@@ -17,7 +17,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import tools.jackson.core.JsonGenerator;
@@ -55,7 +54,7 @@ record NewestFirst<T>(
     }
 
     void answer(Exchange exchange) {
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         int limit = exchange.target().whole("limit", 1, MAX_LIMIT, MAX_LIMIT);
         AllShards all = new AllShards(exchange);
         List<Shard> shards = all.list();

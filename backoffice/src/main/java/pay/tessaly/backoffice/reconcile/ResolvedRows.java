@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.ReconcileCommand;
@@ -63,7 +64,7 @@ final class ResolvedRows {
 
     /** Whether a row may still count beside its failure. */
     boolean isPairing() {
-        return !unpaired.isEmpty();
+        return !unpaired.isEmpty() && state.books().level().atLeast(FeatureLevel.V0_4);
     }
 
     void pair(Consumer<ReconcileCommand> propose) {

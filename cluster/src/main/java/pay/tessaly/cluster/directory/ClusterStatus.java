@@ -40,7 +40,7 @@ public record ClusterStatus(
         for (int left = in.count(); left > 0; left--) {
             status.alive.put(in.text(), in.list(ReplicaStatus::read));
         }
-        // Release 0.2 neither sends this nor reads it.
+
         while (in.remaining() > 0) {
             status.health.put(in.text(), HealthReport.read(in));
         }

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -132,9 +131,7 @@ public final class Directory implements StateMachine {
         if (known == null || !known.isFounded()) {
             return null;
         }
-        boolean isAhead = committed == null
-                || (known.version() > committed.version()
-                        && known.featureLevel().atLeast(FeatureLevel.V0_4));
+        boolean isAhead = committed == null || known.version() > committed.version();
         return isAhead ? known : null;
     }
 

@@ -4,7 +4,6 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Member;
@@ -13,10 +12,10 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 /** What can be asked of the directory's leader. */
 public sealed interface DirectoryQuery extends Encodable {
     /**
-     * Answered with a {@link HeartbeatAnswer} and then, except by release 0.2, the placement's version.
+     * Answered with a {@link HeartbeatAnswer} and then the placement's version.
      *
      * @param leadersDigest of the last list of leaders that the node was sent, or 0
-     * @param mayJoin false once the node has been a member in this run of its process. It is sent from level V0_4 on
+     * @param mayJoin false once the node has been a member in this run of its process
      */
     record Heartbeat(
             Member member,
@@ -45,9 +44,7 @@ public sealed interface DirectoryQuery extends Encodable {
                 member.write(out.number(0));
                 build.write(out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write));
                 health.write(out);
-                if (build.requires().atLeast(FeatureLevel.V0_4)) {
-                    out.flag(mayJoin);
-                }
+                out.flag(mayJoin);
             }
             case Status() -> out.number(1);
         }
@@ -63,8 +60,8 @@ public sealed interface DirectoryQuery extends Encodable {
                         in.number(),
                         in.list(ReplicaStatus::read),
                         Build.read(in),
-                        in.remaining() == 0 ? HealthReport.HEALTHY : HealthReport.read(in),
-                        in.remaining() > 0 && in.flag());
+                        HealthReport.read(in),
+                        in.flag());
             case 1 -> new Status();
             default -> throw MalformedException.unknown("directory query", tag);
         };

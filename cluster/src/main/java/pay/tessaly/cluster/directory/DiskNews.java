@@ -3,7 +3,6 @@ package pay.tessaly.cluster.directory;
 import java.util.List;
 import java.util.function.BiConsumer;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.ShortDisks;
@@ -26,7 +25,7 @@ final class DiskNews {
     /** Tells the nodes that share a shard with this one, since any of them may lead it, as may this one. */
     void announceOwn(boolean isShort) {
         hear(new Gossip.ShortOfDisk(self, isShort));
-        if ((isShort || wasShort) && isUnderstood()) {
+        if (isShort || wasShort) {
             Placement placement = reactor.view().newest();
             placement.shards().stream()
                     .filter(shard -> shard.replicaIdOf(self) != Shard.NO_REPLICA_ID)
@@ -47,16 +46,12 @@ final class DiskNews {
     }
 
     private void announce(List<Integer> shards, boolean areShort) {
-        if (!shards.isEmpty() && isUnderstood()) {
+        if (!shards.isEmpty()) {
             reactor.view()
                     .newest()
                     .members()
                     .forEach(member -> send.accept(member.address(), new Gossip.ShortShards(shards, areShort)));
         }
-    }
-
-    private boolean isUnderstood() {
-        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
     }
 
     void hear(Gossip.ShortOfDisk news) {

@@ -30,18 +30,18 @@ sealed interface Gossip extends Encodable {
             implements Gossip {
         static final long UNCHECKED = 0;
 
-        /** From level V0_4 on: it has given up waiting for a majority, and goes by a guess. */
+        /** It has given up waiting for a majority, and goes by a guess. */
         static final long GUESSED = 1;
     }
 
     /**
-     * From level V0_3 on, while the directory doesn't answer: the name of the node at the sender's address.
+     * While the directory doesn't answer: the name of the node at the sender's address.
      *
      * @param others where it has heard the directory's replicas, if not where they are listed
      */
     record Whereabouts(String node, List<String> others, boolean wantsAnswer) implements Gossip {}
 
-    /** From level V0_4 on, twice a second for as long as it is so, and once when it has ended. */
+    /** Twice a second for as long as it is so, and once when it has ended. */
     record ShortOfDisk(String node, boolean isShort) implements Gossip {}
 
     /** Likewise, to every member: the shards that the sender leads, and that can't commit without such a node. */
@@ -54,7 +54,7 @@ sealed interface Gossip extends Encodable {
     /**
      * From a node without a placement, to the one that it thinks would found the cluster.
      *
-     * @param supports the newest level of its build. Builds before V0_4 neither write nor read it, and count as V0_3
+     * @param supports the newest level of its build
      */
     record Enlist(Member member, FeatureLevel supports) implements Gossip {}
 
@@ -70,9 +70,7 @@ sealed interface Gossip extends Encodable {
             case News(Placement placement) -> placement.write(out.number(1));
             case Enlist(Member member, FeatureLevel supports) -> {
                 member.write(out.number(2));
-                if (supports.atLeast(FeatureLevel.V0_4)) {
-                    out.number(supports.number());
-                }
+                out.number(supports.number());
             }
             case Waiting(String founder, String obstacle) ->
                 out.number(3).text(founder).text(obstacle);
@@ -112,9 +110,7 @@ sealed interface Gossip extends Encodable {
         return switch (tag) {
             case 0 -> new Hello(in.number());
             case 1 -> new News(Placement.read(in));
-            case 2 ->
-                new Enlist(
-                        Member.read(in), in.remaining() > 0 ? FeatureLevel.sharedWith(in.number()) : FeatureLevel.V0_3);
+            case 2 -> new Enlist(Member.read(in), FeatureLevel.sharedWith(in.number()));
             case 3 -> new Waiting(in.text(), in.text());
             case 4 -> new Found(Founding.read(in));
             case 5 -> new Changed(Change.read(in));

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
-import pay.tessaly.base.FeatureLevel;
 
 /** The last few lists of leaders that the directory gave out, so that a node is sent only what has changed since its own. */
 final class LeaderNews {
@@ -33,14 +32,12 @@ final class LeaderNews {
     }
 
     /** The {@link HeartbeatAnswer} for a node that has the list with this digest. */
-    byte[] since(long theirDigest, FeatureLevel level) {
+    byte[] since(long theirDigest) {
         if (theirDigest == digest) {
             return NO_NEWS;
         }
         List<Integer> theirs = listsByDigest.get(theirDigest);
-        return theirs == null || !level.atLeast(FeatureLevel.V0_3)
-                ? whole
-                : changesByDigest.computeIfAbsent(theirDigest, _ -> changesSince(theirs));
+        return theirs == null ? whole : changesByDigest.computeIfAbsent(theirDigest, _ -> changesSince(theirs));
     }
 
     private byte[] changesSince(List<Integer> theirs) {

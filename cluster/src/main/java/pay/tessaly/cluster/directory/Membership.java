@@ -59,7 +59,7 @@ public final class Membership {
     private final Lobby lobby;
     private final Heartbeats heartbeats;
     private final PlacementHistory placementHistory = new PlacementHistory();
-    private final ClusterClock clock;
+
     private final PeerMonitor monitor;
     private final ClockPoller clocks;
     private final LeaseRenewal renewal;
@@ -92,7 +92,7 @@ public final class Membership {
         this.worker = host.workers().get();
         this.onChange = onChange;
         lobby = new Lobby(reactor.loop(), self, newestLevel, this::send);
-        this.clock = clock;
+
         monitor = new PeerMonitor(reactor.loop(), clock, reactor.view().health(), slowness);
         clocks = new ClockPoller(reactor.loop(), clock);
         diskNews = new DiskNews(reactor, self.name(), this::send);
@@ -134,21 +134,16 @@ public final class Membership {
         }
         peers.sample().forEach(this::ping);
         diskNews.announceShards();
-        if (hasPings()) {
-            ticksWithPings++;
-            clocks.tick(peers).forEach(this::ping);
-            monitor.tick(peers.sample());
-            renewByPeers();
-            reactor.view()
-                    .settings()
-                    .noteMajority(
-                            hearsMost(peers.sample()) || pollHosts(),
-                            reactor.loop().nowMs());
-            if (locator.tick(saved, heartbeats.isAnswered())) {
-                follow(saved);
-            }
-        } else {
-            clock.trustSystem();
+        ticksWithPings++;
+        clocks.tick(peers).forEach(this::ping);
+        monitor.tick(peers.sample());
+        renewByPeers();
+        reactor.view()
+                .settings()
+                .noteMajority(
+                        hearsMost(peers.sample()) || pollHosts(), reactor.loop().nowMs());
+        if (locator.tick(saved, heartbeats.isAnswered())) {
+            follow(saved);
         }
         if (!heartbeats.isAnswered()) {
             ping(peers.walk(++stepsWalked));
@@ -197,9 +192,6 @@ public final class Membership {
     private void follow(Placement placement) {
         saved = placement;
         show(placement);
-        if (!hasPings()) {
-            clock.trustSystem();
-        }
         onChange.run();
     }
 
@@ -209,17 +201,14 @@ public final class Membership {
         peers = GossipPeers.of(reactor.view().newest(), self);
     }
 
-    private boolean hasPings() {
-        return reactor.view().hasPlacement()
-                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
-    }
-
-    /** Compares placements with another node and, if the cluster's level allows it, clocks and health too. */
+    /** Compares placements, clocks and health with another node. */
     public void ping(String address) {
         if (!address.equals(self.address())) {
             send(
                     address,
-                    hasPings() ? new Gossip.Ping(version(), reactor.loop().nowMs()) : new Gossip.Hello(version()));
+                    reactor.view().hasPlacement()
+                            ? new Gossip.Ping(version(), reactor.loop().nowMs())
+                            : new Gossip.Hello(version()));
         }
     }
 
@@ -273,19 +262,13 @@ public final class Membership {
         askIfNewer(from, ping.version());
         update(from, ping.version());
         if (reactor.view().hasPlacement()) {
-            send(
-                    from,
-                    monitor.answer(ping, version(), reactor.view().placement().featureLevel()));
+            send(from, monitor.answer(ping, version()));
         }
     }
 
     private void onHello(String from, long version) {
         askIfNewer(from, version);
         update(from, version);
-        if (version > 0 && !hasPings()) {
-            // Nodes of release 0.2 answer no greeting, so until the upgrade ends, one of their own must do.
-            renewal.onMajority(OptionalLong.of(reactor.loop().nowMs()));
-        }
     }
 
     /** Several peers announce each version, and one copy is enough. */

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.health.OutlierDetector;
@@ -39,9 +38,8 @@ final class PeerMonitor {
         outliers = new OutlierDetector(health, loop.nowMs());
     }
 
-    Gossip.Pong answer(Gossip.Ping ping, long version, FeatureLevel level) {
-        long unconfirmed =
-                clock.isChecked() && level.atLeast(FeatureLevel.V0_4) ? Gossip.Pong.GUESSED : Gossip.Pong.UNCHECKED;
+    Gossip.Pong answer(Gossip.Ping ping, long version) {
+        long unconfirmed = clock.isChecked() ? Gossip.Pong.GUESSED : Gossip.Pong.UNCHECKED;
         long checkedMs = clock.isConfirmed() ? loop.wallMs() : unconfirmed;
         return new Gossip.Pong(
                 version,

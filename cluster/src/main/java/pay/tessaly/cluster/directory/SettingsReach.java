@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -43,7 +42,7 @@ public final class SettingsReach {
 
     /**
      * Gives the members that may still renew a lease on settings older than this node's. Any thread may call it, and
-     * the answer comes on the first reactor. Nodes of release 0.2 can't be asked.
+     * the answer comes on the first reactor.
      */
     public void findLaggards(Consumer<List<String>> then) {
         inquire(false, then);
@@ -57,13 +56,9 @@ public final class SettingsReach {
     private void inquire(boolean awaitsAll, Consumer<List<String>> then) {
         reactor.loop().execute(() -> {
             Placement newest = requireNonNull(reactor.view().settings().newest());
-            if (newest.featureLevel().atLeast(FeatureLevel.V0_3)) {
-                Inquiry inquiry = new Inquiry(newest, awaitsAll, then);
-                inquiries.add(inquiry);
-                inquiry.look(0);
-            } else {
-                then.accept(List.of());
-            }
+            Inquiry inquiry = new Inquiry(newest, awaitsAll, then);
+            inquiries.add(inquiry);
+            inquiry.look(0);
         });
     }
 
@@ -78,7 +73,7 @@ public final class SettingsReach {
     /** For the directory's leader: the next placement, with a note of those who will miss that its members differ. */
     static Placement notingAdrift(Placement now, Placement next, Predicate<String> isHeard) {
         Set<String> adrift = adrift(now);
-        if (now.featureLevel().atLeast(FeatureLevel.V0_4) && !names(now).equals(names(next))) {
+        if (!names(now).equals(names(next))) {
             Set<String> silent = names(now);
             silent.removeIf(isHeard);
             adrift.addAll(GossipPeers.selfSufficient(now, silent));

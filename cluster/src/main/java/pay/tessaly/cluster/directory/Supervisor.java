@@ -102,8 +102,7 @@ final class Supervisor implements LeaderRole {
         if (!isShutOut(heartbeat) && !roster.hear(heartbeat)) {
             return Answer.ok(new HeartbeatAnswer.NameTaken());
         }
-        byte[] news =
-                leaders.since(heartbeat.leadersDigest(), directory.placement().featureLevel());
+        byte[] news = leaders.since(heartbeat.leadersDigest());
         return Answer.ok(out ->
                 out.raw(news, 0, news.length).number(directory.placement().version()));
     }

@@ -7,7 +7,6 @@ import java.util.function.BiConsumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
@@ -45,8 +44,7 @@ public final class ShardSurvey implements Topic<ShardSurvey.Answers> {
      */
     public void read(Reactor caller, List<Shard> shards, Encodable query, BiConsumer<Shard, Answer> then) {
         Placement placement = caller.view().newest();
-        if (Math.min(shards.size(), placement.members().size()) <= MAX_DIRECT
-                || !placement.featureLevel().atLeast(FeatureLevel.V0_3)) {
+        if (Math.min(shards.size(), placement.members().size()) <= MAX_DIRECT) {
             complete(caller, shards, query, nothing(), then);
             return;
         }

@@ -154,12 +154,6 @@ public final class ClusterClock {
         return system.wallMs();
     }
 
-    /** For a cluster whose nodes don't all tell their time yet. */
-    public void trustSystem() {
-        offsetMs = systemOffsetMs();
-        trust = Trust.CONFIRMED;
-    }
-
     public void compare(Poll poll) {
         long own = systemOffsetMs();
         if (isConfirmed()) {

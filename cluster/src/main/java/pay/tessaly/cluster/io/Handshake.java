@@ -31,9 +31,8 @@ import pay.tessaly.base.MalformedException;
  * nonce and the feature levels that it can work at, then its address with a signature over that, the other's nonce and its own side.
  */
 final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
-    /** @param process drawn at random by each run of a node. Release 0.2 neither sends nor reads it */
+    /** @param process drawn at random by each run of a node */
     record Identity(String address, long process) {
-        static final long UNKNOWN = 0;
 
         static Identity draw(String address) {
             return new Identity(address, RANDOM.nextLong(1, Long.MAX_VALUE));
@@ -46,6 +45,9 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final AtomicLong LOGGED_SECOND = new AtomicLong();
     private static final long TIMEOUT_S = 10;
+    private static final String BELOW_FLOOR =
+            "it is too old: this release can join only a cluster whose nodes all run release %1$s or later. Stop all nodes and start them with this release, or upgrade them all to %1$s first"
+                    .formatted(FeatureLevel.FLOOR.release());
 
     private final SecretKeySpec secret;
     private final Identity own;
@@ -71,7 +73,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        send(context, new Encoder().number(required.number()).bytes(nonce).number(FeatureLevel.LATEST.number()));
+        send(
+                context,
+                new Encoder()
+                        .number(required.orLater(FeatureLevel.FLOOR).number())
+                        .bytes(nonce)
+                        .number(FeatureLevel.LATEST.number()));
         context.executor()
                 .schedule(
                         () -> {
@@ -105,12 +112,18 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
             throw new GeneralSecurityException("its TPAY_CLUSTER_SECRET differs");
         }
         context.pipeline().remove(this);
-        onProven.accept(context.channel(), new Identity(address, in.remaining() > 0 ? in.number() : Identity.UNKNOWN));
+        onProven.accept(context.channel(), new Identity(address, in.number()));
     }
 
     private void checkLevels(long theyRequire, long theySupport) {
         if (theyRequire > FeatureLevel.LATEST.number()) {
             throw new MalformedException("its cluster needs a later release than this node's; upgrade this node");
+        }
+        // While the cluster is below the floor, a node of that release may still be passing our messages on to an older
+        // one.
+        if (theySupport < FeatureLevel.FLOOR.number()
+                || Math.max(theyRequire, required.number()) < FeatureLevel.FLOOR.number()) {
+            throw new MalformedException(BELOW_FLOOR);
         }
         if (theySupport < required.number()) {
             throw new MalformedException(

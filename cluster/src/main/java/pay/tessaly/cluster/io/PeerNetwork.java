@@ -191,7 +191,6 @@ public final class PeerNetwork implements Network {
                 && link.proven != null
                 && accepted != null
                 && accepted.peer.equals(link.peer)
-                && accepted.peer.process() != Handshake.Identity.UNKNOWN
                 && accepted.peer.process() < own.process()) {
             Channel spare = link.proven;
             acceptedByLoop.get(loop).remove(address);

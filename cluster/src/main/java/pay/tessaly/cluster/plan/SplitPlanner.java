@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.LeaderZone;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -51,9 +50,6 @@ public final class SplitPlanner {
 
     /** The same version, with the next step of each split that is the directory's to take. */
     public static Placement plan(Placement placement, Health health, List<Kind> kinds) {
-        if (!placement.featureLevel().atLeast(FeatureLevel.V0_3)) {
-            return placement;
-        }
         SplitPlanner planner = new SplitPlanner(placement, health);
         planner.startFilling();
         kinds.forEach(planner::addChildren);

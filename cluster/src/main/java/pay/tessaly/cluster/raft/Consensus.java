@@ -55,9 +55,6 @@ public final class Consensus {
         boolean counts(int replicaId);
 
         List<Integer> succession();
-
-        /** Whether every node runs release 0.3 or later. */
-        boolean isUpgraded();
     }
 
     private final Loop loop;

@@ -14,8 +14,6 @@ import pay.tessaly.cluster.store.ShardLog;
 
 /** Screens the messages of elections, so that none goes against a lease, the restart rule or a quorum mark. */
 final class Voting {
-    /** The heartbeat timeout while a leader may run release 0.2, whose lease is longer. */
-    private static final long OLDER_TIMEOUT_MS = 800;
 
     private final RaftMember member;
     private final Loop loop;
@@ -79,10 +77,8 @@ final class Voting {
 
     /** A replica that has just started may have renewed a lease right before, so it lets that run out first. */
     private void handleIfMayElect(RaftMessage message, LogPosition candidate) {
-        long waitMs = owner.isUpgraded() ? HEARTBEAT_TIMEOUT_MS : OLDER_TIMEOUT_MS;
-        long silentMs = following.leaderSilentMs();
-        boolean libraryIsEarly = silentMs >= HEARTBEAT_TIMEOUT_MS && silentMs < waitMs;
-        if (loop.nowMs() - startedMs > waitMs && !libraryIsEarly && owner.isTrusted(candidate)) {
+
+        if (loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS && owner.isTrusted(candidate)) {
             member.handle(message);
         }
     }

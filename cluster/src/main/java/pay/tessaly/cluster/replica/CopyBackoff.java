@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
@@ -35,9 +34,7 @@ final class CopyBackoff {
     /** It is asked again and again while the replica is behind. No poll waits for another, which a dead peer may have. */
     boolean allowsCopyFrom(String address) {
         long nowMs = reactor.loop().nowMs();
-        if (nowMs >= waitUntilMs
-                || !reactor.view().health().isImpaired()
-                || !reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+        if (nowMs >= waitUntilMs || !reactor.view().health().isImpaired()) {
             return true;
         }
         if (nowMs >= nextPollMs) {

@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -48,8 +47,7 @@ final class Disposal {
         if (asked != null
                 && confirmed.size() < shard.replicas()
                 && unanswered == 0
-                && reactor.loop().nowMs() >= nextMs
-                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+                && reactor.loop().nowMs() >= nextMs) {
             nextMs = reactor.loop().nowMs() + RETRY_MS;
             confirmed.clear();
             IntStream.range(0, shard.replicas()).forEach(replicaId -> ask(shard, replicaId));

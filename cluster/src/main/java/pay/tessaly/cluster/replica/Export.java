@@ -27,9 +27,8 @@ final class Export {
     static final int SNAPSHOT = 1;
     static final int IMAGE = 2;
     static final int FENCE = 3;
-    static final int HANDOFF_STATE = 4;
 
-    /** Version 0.2 takes a {@link #HISTORY} at which no record starts for damage, and deletes its copy. */
+    /** Like {@link #HISTORY}, for a position at which no record may start. */
     static final int HISTORY_IF_VALID = 5;
 
     static final int LINEAGE = 16;
@@ -38,7 +37,7 @@ final class Export {
     static final int HISTORY_PIECE = 24;
     static final int APPLIED_INDEX = 25;
 
-    /** Like {@link #HANDOFF_STATE}, from the disk if need be. Since V0_4. */
+    /** A retired replica's {@link HandoffState}, from the disk if need be. */
     static final int KEPT_STATE = 26;
 
     private static final long KEEP_UNUSED_MS = 10_000;
@@ -139,13 +138,13 @@ final class Export {
                         .whenDurable(
                                 () -> reply.accept(known ? new Answer.Ok(new byte[0]) : Answer.unavailable("not yet")));
             }
-            case HANDOFF_STATE, KEPT_STATE -> reply.accept(handOver(type, request.count(), request.count() - 1));
+            case KEPT_STATE -> reply.accept(handOver(request.count(), request.count() - 1));
             default -> throw MalformedException.unknown("fetch", type);
         }
     }
 
     /** The answer to {@link #KEPT_STATE} first says whether the replica had passed the restart rule when it retired. */
-    private Answer handOver(int type, int replicaId, int epoch) {
+    private Answer handOver(int replicaId, int epoch) {
         boolean isCertain =
                 handoffState != null && handoffState.replicaId() == replicaId && handoffState.epoch() == epoch;
         Shard placed = view.placement().shard(shard);
@@ -153,12 +152,12 @@ final class Export {
                 && placed.assignments().get(replicaId).epoch() > epoch;
         HandoffState state = isCertain
                 ? handoffState
-                : type == KEPT_STATE && hasRetired && !isSoundVoter.getAsBoolean()
+                : hasRetired && !isSoundVoter.getAsBoolean()
                         ? HandoffState.kept(replicaId, epoch, placed.replicas(), store.log())
                         : null;
         return state == null
                 ? Answer.unavailable("no handoff state for that assignment")
-                : Answer.ok(out -> state.write(type == KEPT_STATE ? out.flag(isCertain) : out));
+                : Answer.ok(out -> state.write(out.flag(isCertain)));
     }
 
     void tick() {

@@ -2,7 +2,6 @@ package pay.tessaly.cluster.replica;
 
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -71,11 +70,7 @@ final class Heir {
     /** For a replica that has neither reached its floor, nor a leader to bring it there. */
     void askAgain(Shard shard, int replicaId, boolean isHalted) {
         Shard.Move move = shard.switchedMove();
-        if (isAsking()
-                || found != null
-                || move == null
-                || move.replicaId() != replicaId
-                || !reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+        if (isAsking() || found != null || move == null || move.replicaId() != replicaId) {
             return;
         }
         boolean isOwnCopy = store.copyId() != 0 && Shard.Move.copyIdOf(move.ticket()) == store.copyId();

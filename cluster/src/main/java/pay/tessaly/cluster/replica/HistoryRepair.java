@@ -3,7 +3,6 @@ package pay.tessaly.cluster.replica;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Records;
@@ -66,9 +65,7 @@ final class HistoryRepair {
         fetching = true;
         RemoteReplica peer = new RemoteReplica(reactor.router(), shard, placement.address(shard, replicaId));
         peer.historyIfValid(position, records -> {
-            if (records != null
-                    && records.length == 0
-                    && placement.featureLevel().atLeast(FeatureLevel.V0_3)) {
+            if (records != null && records.length == 0) {
                 // The record is in an entry that the peer has yet to apply, and it may be waiting for this replica.
                 peer.committed(log.applied());
             }

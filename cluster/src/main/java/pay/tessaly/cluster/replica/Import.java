@@ -7,7 +7,6 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Lineage;
@@ -23,7 +22,7 @@ final class Import {
 
     private final Loop loop;
     private final CopyPacer pacer;
-    private final boolean hasNewRequests;
+
     private final RemoteReplica source;
     private final ShardStore store;
     private final Consumer<@Nullable Snapshot> done;
@@ -49,7 +48,7 @@ final class Import {
             Consumer<@Nullable Snapshot> done) {
         loop = reactor.loop();
         pacer = new CopyPacer(paced);
-        hasNewRequests = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
+
         this.source = new RemoteReplica(reactor.router(), shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
@@ -60,10 +59,6 @@ final class Import {
 
     /** This replica's history is kept and added to, so it must be the start of the peer's. */
     void start() {
-        if (!hasNewRequests) {
-            copyHistory();
-            return;
-        }
         long askedMs = loop.nowMs();
         source.lineage(ifAnswered((Lineage theirs) -> {
             pacer.onAnswer(loop.nowMs() - askedMs);
@@ -133,11 +128,7 @@ final class Import {
                 then.accept(records.length);
             });
         });
-        if (hasNewRequests) {
-            source.history(fetchedUpTo, pacer.pieceBytes(), onPiece);
-        } else {
-            source.history(fetchedUpTo, onPiece);
-        }
+        source.history(fetchedUpTo, pacer.pieceBytes(), onPiece);
     }
 
     private void write() {

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
@@ -57,10 +56,9 @@ final class LeadershipTransfer {
     }
 
     /** Whether the peers must be told not to hand the shard to this replica. */
-    boolean isUnwilling(Shard shard, boolean leads) {
-        // An older leader puts its hand-back off for anyone's word.
-        boolean mayTell = isV04() || (!leads && replicaId == shard.preferred());
-        return isIsolated(ISOLATION_MS) || (departure.hasBegun() && mayTell);
+    boolean isUnwilling() {
+
+        return isIsolated(ISOLATION_MS) || departure.hasBegun();
     }
 
     void onUnwilling(int other, Shard shard) {
@@ -81,11 +79,7 @@ final class LeadershipTransfer {
 
     /** One follower is enough to keep a leader in office, where most nodes can't reach it. */
     private boolean isIsolated(long forMs) {
-        return reactor.view().settings().isIsolated(forMs, reactor.loop().nowMs()) && isV04();
-    }
-
-    private boolean isV04() {
-        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
+        return reactor.view().settings().isIsolated(forMs, reactor.loop().nowMs());
     }
 
     /**
@@ -97,7 +91,7 @@ final class LeadershipTransfer {
         int preferred = requireNonNull(reactor.view().settings().newest())
                 .shard(shardId)
                 .preferred();
-        if (isV04() && says(unwillingUntilMs, preferred) && !isIsolated(ISOLATION_MS)) {
+        if (says(unwillingUntilMs, preferred) && !isIsolated(ISOLATION_MS)) {
             return willing(placement, group)
                     .filter(other -> !says(impairedUntilMs, other))
                     .findFirst()

@@ -63,7 +63,7 @@ public final class LineageCheck {
 
     /**
      * @param conflict in an answer, whether the question conflicted with all that the answerer knows
-     * @param hasServed takes no bytes unless it is true, which it can be since V0_4
+     * @param hasServed takes no bytes unless it is true
      */
     private record Proof(
             boolean isAnswer,
@@ -202,8 +202,7 @@ public final class LineageCheck {
 
     private void tick() {
         hasServed = hasServed
-                || (view.replicas().values().stream().anyMatch(each -> each.state() == ReplicaStatus.State.CURRENT)
-                        && view.placement().featureLevel().atLeast(FeatureLevel.V0_4));
+                || view.replicas().values().stream().anyMatch(each -> each.state() == ReplicaStatus.State.CURRENT);
         if (allowsAll) {
             return;
         }

@@ -6,7 +6,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.PeerLink.Kind;
 
 /**
- * Carries the {@link RestartRule}'s questions and reports. From V0_4 on, a peer that doesn't answer is also asked through the
+ * Carries the {@link RestartRule}'s questions and reports. A peer that doesn't answer is also asked through the
  * others, so that one bad link keeps no replica from starting.
  */
 final class Probes {
@@ -25,9 +25,9 @@ final class Probes {
         Arrays.fill(detourAtMs, loop.nowMs() + UNANSWERED_MS);
     }
 
-    void ask(long nonce, boolean isV04) {
+    void ask(long nonce) {
         peers.broadcast(Kind.PROBE, out -> out.number(nonce));
-        for (int silent = 0; isV04 && silent < detourAtMs.length; silent++) {
+        for (int silent = 0; silent < detourAtMs.length; silent++) {
             if (silent != replicaId && loop.nowMs() >= detourAtMs[silent]) {
                 postponeDetour(silent);
                 askAround(silent, nonce);

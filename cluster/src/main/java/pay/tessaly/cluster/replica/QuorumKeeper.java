@@ -4,7 +4,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
@@ -20,12 +19,11 @@ import pay.tessaly.cluster.store.ShardLog;
 final class QuorumKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumKeeper.class);
 
-    /** Several heartbeats. It applies to a replica that an operator has given up, and below V0_4 while a peer waits to stop. */
+    /** Several heartbeats. It applies to a replica that an operator has given up. */
     private static final long SILENT_IN_HURRY_MS = 1000;
 
     private static final long ANSWERING_MS = 500;
 
-    private final Reactor reactor;
     private final Loop loop;
     private final ShardLog log;
     private final RollCall roll;
@@ -38,7 +36,7 @@ final class QuorumKeeper {
     private long stoppingUntilMs;
 
     QuorumKeeper(Reactor reactor, ShardLog log, RollCall roll, Abandonment abandonment, int replicaId) {
-        this.reactor = reactor;
+
         loop = reactor.loop();
         this.log = log;
         this.roll = roll;
@@ -85,14 +83,10 @@ final class QuorumKeeper {
     }
 
     private boolean isGone(Consensus group, int other) {
-        boolean callsRoll = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
-        // A node of 0.3 stops after 5 s, whether or not it may.
-        if (abandonment.isPending(other) || (!callsRoll && loop.nowMs() < stoppingUntilMs)) {
+        if (abandonment.isPending(other)) {
             return group.silentForMs(other) >= SILENT_IN_HURRY_MS;
         }
-        return callsRoll
-                ? misses(group, other) && roll.isSilentToAll(other)
-                : group.silentForMs(other) >= RollCall.SILENT_MS;
+        return misses(group, other) && roll.isSilentToAll(other);
     }
 
     private boolean isBack(Consensus group, int other) {

@@ -6,7 +6,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -77,9 +76,9 @@ final class ReplicaHandoff {
 
     private void askLastHost(Consumer<Found> then) {
         List<Integer> fenced = List.copyOf(witnesses);
-        boolean asksDisk = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
-        ask(lastHost, asksDisk ? Export.KEPT_STATE : Export.HANDOFF_STATE, answer -> {
-            boolean isCertain = !asksDisk || answer.flag();
+
+        ask(lastHost, Export.KEPT_STATE, answer -> {
+            boolean isCertain = answer.flag();
             HandoffState handoffState = HandoffState.read(answer);
             long in = fenced.stream()
                     .filter(each -> !handoffState.mark().excludes(each))

@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -161,14 +160,12 @@ final class Voter implements Consensus.Owner {
     void tick() {
         abandonment.obey(shard(), !hasLeader(), rule);
         if (!rule.hasReachedFloor()) {
-            probes.ask(rule.nonce(), isV04());
+            probes.ask(rule.nonce());
         }
         if (hasLeader()) {
             ledMs = reactor.loop().nowMs();
         }
-        if (isV04()) {
-            roll.tick(this::misses);
-        }
+        roll.tick(this::misses);
         if (shared.departure().hasBegun()) {
             prepareToStop();
         }
@@ -180,10 +177,10 @@ final class Voter implements Consensus.Owner {
                 reactor.view().shortDisks().announce(shardId);
             }
         }
-        if (handOver.isUnwilling(shard(), batcher != null)) {
+        if (handOver.isUnwilling()) {
             peers.broadcast(Kind.LEAVING, _ -> {});
         }
-        if (isV04() && reactor.view().health().isImpaired()) {
+        if (reactor.view().health().isImpaired()) {
             peers.broadcast(Kind.IMPAIRED, _ -> {});
         }
     }
@@ -196,9 +193,9 @@ final class Voter implements Consensus.Owner {
     /** A silent peer must be out first. Otherwise this replica would wait for it at its next start. */
     private void prepareToStop() {
         long nowMs = reactor.loop().nowMs();
-        boolean isHopeless = !isUpgraded() || consensus == null || nowMs - ledMs > LEADERLESS_MS;
+        boolean isHopeless = consensus == null || nowMs - ledMs > LEADERLESS_MS;
         shared.departure().setReleased(shardId, isHopeless || nowMs < mayStopUntilMs || mayStop(replicaId), nowMs);
-        if (isUpgraded() && batcher == null) {
+        if (batcher == null) {
             peers.broadcast(Kind.STOPPING, _ -> {});
         }
     }
@@ -208,7 +205,7 @@ final class Voter implements Consensus.Owner {
     }
 
     private void considerMarking(ProposalBatcher current, Consensus group) {
-        QuorumMark next = isUpgraded() && !current.isMarking() ? quorum.next(group, shard()) : null;
+        QuorumMark next = !current.isMarking() ? quorum.next(group, shard()) : null;
         if (next != null) {
             current.mark(next);
         }
@@ -397,15 +394,6 @@ final class Voter implements Consensus.Owner {
         return consensus != null && consensus.leader() != Shard.NO_REPLICA_ID;
     }
 
-    @Override
-    public boolean isUpgraded() {
-        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3);
-    }
-
-    private boolean isV04() {
-        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_4);
-    }
-
     boolean holdsLease() {
         return batcher != null && batcher.holdsLease();
     }
@@ -416,7 +404,7 @@ final class Voter implements Consensus.Owner {
             state = State.RETIRED;
         } else if (consensus == null) {
             state = halt.shows(rule, shard()) ? State.HALTED : State.WAITING_FOR_PEERS;
-        } else if (!hasLeader() && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
+        } else if (!hasLeader()) {
             state = State.NO_LEADER;
         } else {
             boolean isIn = counts(replicaId) && reactor.loop().nowMs() >= excludedUntilMs;

@@ -5,7 +5,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 
 /**
@@ -84,7 +83,7 @@ public final class Relay {
                 leastPerS * DENSE_CALLS * view.placement().members().size());
         double slack = relaying ? HYSTERESIS : 1;
         relaying = perS * slack >= leastPerS && perS <= mostPerS * slack;
-        return relaying && view.placement().featureLevel().atLeast(FeatureLevel.V0_3);
+        return relaying;
     }
 
     /** Sends a message through the relays that are fit, if any are. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 
 class LeaderNewsTest {
     private final LeaderNews news = new LeaderNews();
@@ -17,8 +16,8 @@ class LeaderNewsTest {
         return leading;
     }
 
-    private HeartbeatAnswer answer(long digest, FeatureLevel level) {
-        return HeartbeatAnswer.read(new Decoder(news.since(digest, level)));
+    private HeartbeatAnswer answer(long digest) {
+        return HeartbeatAnswer.read(new Decoder(news.since(digest)));
     }
 
     @Test
@@ -26,20 +25,18 @@ class LeaderNewsTest {
         HeartbeatAnswer.Leading first = publish(0, 1);
         publish(7, -1);
         HeartbeatAnswer.Leading last = publish(1999, 2);
-        assertThat(news.since(first.digest(), FeatureLevel.V0_3)).hasSizeLessThan(30);
-        assertThat(answer(first.digest(), FeatureLevel.V0_3))
-                .isInstanceOfSatisfying(HeartbeatAnswer.NewLeaders.class, changes -> {
-                    assertThat(changes.digest()).isEqualTo(last.digest());
-                    assertThat(changes.applyTo(first.replicaIds())).isEqualTo(last.replicaIds());
-                });
-        assertThat(answer(last.digest(), FeatureLevel.V0_3)).isEqualTo(new HeartbeatAnswer.NoNews());
+        assertThat(news.since(first.digest())).hasSizeLessThan(30);
+        assertThat(answer(first.digest())).isInstanceOfSatisfying(HeartbeatAnswer.NewLeaders.class, changes -> {
+            assertThat(changes.digest()).isEqualTo(last.digest());
+            assertThat(changes.applyTo(first.replicaIds())).isEqualTo(last.replicaIds());
+        });
+        assertThat(answer(last.digest())).isEqualTo(new HeartbeatAnswer.NoNews());
     }
 
     @Test
-    void aNodeWithAnUnknownListOrAnOldBuildGetsTheWhole() {
-        HeartbeatAnswer.Leading first = publish(0, 1);
+    void aNodeWithAnUnknownListGetsTheWhole() {
+        publish(0, 1);
         HeartbeatAnswer.Leading last = publish(1, 1);
-        assertThat(answer(0, FeatureLevel.V0_3)).isEqualTo(last);
-        assertThat(answer(first.digest(), FeatureLevel.V0_2)).isEqualTo(last);
+        assertThat(answer(0)).isEqualTo(last);
     }
 }

@@ -22,6 +22,8 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Network;
@@ -103,20 +105,37 @@ class PeerNetworkTest {
     @Test
     void aPacketInTheSameReadAsTheProofArrives() throws Exception {
         try (Socket peer = connect()) {
-            peer.getOutputStream().write(frames(new Encoder().number(1).bytes(new byte[16])));
+            peer.getOutputStream().write(frames(greeting(3, 3)));
             DataInputStream in = new DataInputStream(peer.getInputStream());
             Decoder greeting = new Decoder(in.readNBytes(in.readInt()));
-            assertThat(greeting.number()).isEqualTo(1);
+            assertThat(greeting.number()).isEqualTo(3);
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec("secret".getBytes(UTF_8), "HmacSHA256"));
             byte[] proof = mac.doFinal(
                     new Encoder().flag(true).bytes(greeting.bytes()).text("a:1").toBytes());
 
             peer.getOutputStream()
-                    .write(frames(new Encoder().text("a:1").bytes(proof), new Encoder().raw(new byte[7], 0, 7)));
+                    .write(frames(
+                            new Encoder().text("a:1").bytes(proof).number(5), new Encoder().raw(new byte[7], 0, 7)));
 
             assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
         }
+    }
+
+    /** The last two run 0.4, in a cluster that hasn't finished its upgrade to that. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 2", "2, 2", "1, 3", "2, 3"})
+    void aPeerBelowTheFloorGetsNoProof(int requires, int supports) throws IOException {
+        try (Socket peer = connect()) {
+            peer.getOutputStream().write(frames(greeting(requires, supports)));
+            DataInputStream in = new DataInputStream(peer.getInputStream());
+            in.readNBytes(in.readInt());
+            assertThat(in.read()).isEqualTo(-1);
+        }
+    }
+
+    private static Encoder greeting(int requires, int supports) {
+        return new Encoder().number(requires).bytes(new byte[16]).number(supports);
     }
 
     private static byte[] frames(Encoder... frames) {

@@ -9,10 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.cluster.placement.Change;
-import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
@@ -28,8 +26,8 @@ class SplitPlannerTest {
         return Model.node(number, "zone" + number % 3, 4, "a", "b");
     }
 
-    private void growTo(int nodes, FeatureLevel level) {
-        model.placement = model.placement.at(ClusterLevel.at(level));
+    private void growTo(int nodes) {
+
         IntStream.range(3, nodes).forEach(number -> model.put(node(number)));
         for (boolean changed = true; changed; ) {
             Placement now = model.placement;
@@ -55,7 +53,7 @@ class SplitPlannerTest {
     @CsvSource({"3, 12", "4, 12", "5, 24", "6, 24", "12, 48", "24, 96", "100, 96"})
     void doublesAsNodesJoin(int nodes, int shards) {
         leaveCountToNodes();
-        growTo(nodes, FeatureLevel.V0_3);
+        growTo(nodes);
 
         assertThat(model.placement.shards("a")).hasSize(shards).allMatch(shard -> model.zones(shard) == 3);
         assertThat(model.placement.shards("b")).hasSize(2);
@@ -64,7 +62,7 @@ class SplitPlannerTest {
     @Test
     void leavesEachShardAnEqualShareOfTheIds() {
         leaveCountToNodes();
-        growTo(24, FeatureLevel.V0_3);
+        growTo(24);
 
         Map<Integer, Long> ids = IntStream.range(0, 96_000)
                 .mapToObj(
@@ -75,15 +73,7 @@ class SplitPlannerTest {
 
     @Test
     void splitsNothingWhileTheCountIsFixed() {
-        growTo(24, FeatureLevel.V0_3);
-
-        assertThat(model.placement.splits().all()).isEmpty();
-    }
-
-    @Test
-    void splitsNothingBeforeTheUpgrade() {
-        leaveCountToNodes();
-        growTo(24, FeatureLevel.V0_2);
+        growTo(24);
 
         assertThat(model.placement.splits().all()).isEmpty();
     }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -67,7 +68,9 @@ public final class SpareHolds {
     }
 
     private void watchForTwin(String id) {
-        dispatcher.commit(new CheckoutCommand.WatchHold(id));
+        if (orchestrator.level().atLeast(FeatureLevel.V0_3)) {
+            dispatcher.commit(new CheckoutCommand.WatchHold(id));
+        }
     }
 
     /** A spare hold starts its checkout's watch anew, however late it shows. */

@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -133,10 +132,7 @@ public final class Recovery {
 
     /** A node of release 0.3 passes an order on without searching for it. */
     private boolean isFirstCallOfUntraced(OperationRef ref) {
-        return ref.kind() == Kind.AUTHORIZATION
-                && ref.attempt() == 1
-                && stage() == RecoveryStage.SEARCHING
-                && sagas.level().atLeast(FeatureLevel.V0_4);
+        return ref.kind() == Kind.AUTHORIZATION && ref.attempt() == 1 && stage() == RecoveryStage.SEARCHING;
     }
 
     /** Takes on a call that an earlier leader may have sent. */

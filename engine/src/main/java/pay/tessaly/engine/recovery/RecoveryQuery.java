@@ -19,7 +19,7 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.SagaStateMachine;
 
-/** What the routes of a recovery ask of a shard's leader. All but {@link FindLateFact} wait for V0_4. */
+/** What the routes of a recovery ask of a shard's leader.  */
 public sealed interface RecoveryQuery extends Encodable {
     /** Gives a {@link RecoveryStatus}, which lists those after this key. */
     record Status(String afterKey) implements RecoveryQuery {}
@@ -36,14 +36,11 @@ public sealed interface RecoveryQuery extends Encodable {
         public static final String PAYOUT = "payout:";
     }
 
-    /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries. The owner is empty below V0_4. */
+    /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries.  */
     record FindLateFact(String operation, String owner) implements RecoveryQuery {}
 
     /** Gives open breaks, oldest first. They include every row that the books lack or that isn't understood, unless it is a capture's. */
     record ListLosses(int afterNumber, int limit) implements RecoveryQuery {}
-
-    /** What a node of release 0.3 asks in place of the first two. It is refused, since that release can't finish a recovery. */
-    record Outdated() implements RecoveryQuery {}
 
     default Answer answer(@Nullable Recovery recovery, SagaStateMachine book, ShardHistory history, ShardFeed feed) {
         return switch (this) {
@@ -63,7 +60,6 @@ public sealed interface RecoveryQuery extends Encodable {
                         ? Answer.unavailable("a shard's new leader is still reading its breaks")
                         : ok(out -> out.list(page, Break::write));
             }
-            case Outdated() -> Answer.unavailable("this needs every node to run release 0.4 or later");
         };
     }
 
@@ -97,7 +93,6 @@ public sealed interface RecoveryQuery extends Encodable {
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case Outdated() -> out.number(0);
             case FindLateFact(String operation, String owner) ->
                 (owner.isEmpty() ? out.number(2) : out.number(6).text(owner)).text(operation);
             case Status(String afterKey) -> out.number(3).text(afterKey);
@@ -111,7 +106,6 @@ public sealed interface RecoveryQuery extends Encodable {
     static RecoveryQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
-            case 0, 1 -> new Outdated();
             case 2 -> new FindLateFact(in.text(), "");
             case 6 -> {
                 String owner = in.text();

@@ -1,6 +1,5 @@
 package pay.tessaly.engine.recovery;
 
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -44,7 +43,7 @@ final class SincePromotion {
         long extraMs = gateway.profile().extraWaitMs();
         if (RecoveryStage.isOutwaited(placement)) {
             promotedMs = Math.min(promotedMs, nowMs - extraMs - PROOF_AFTER_MS);
-        } else if (stage == RecoveryStage.REPLAYING && placement.featureLevel().atLeast(FeatureLevel.V0_4)) {
+        } else if (stage == RecoveryStage.REPLAYING) {
             promotedMs = Math.min(promotedMs, nowMs);
         }
         return promotedMs != NEVER;

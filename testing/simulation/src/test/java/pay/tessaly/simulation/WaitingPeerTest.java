@@ -9,8 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.Node;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -23,15 +21,15 @@ import pay.tessaly.simulation.world.World;
 class WaitingPeerTest {
     private final Timeline time = new Timeline(1, null);
 
-    private World foundedAt(FeatureLevel build) {
-        World world = new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1), build);
+    private World founded() {
+        World world = new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1));
         world.found();
         return world;
     }
 
     @Test
     void aNodeThatRestartedBehindABadLinkKeepsNoPeerFromStarting() {
-        World world = foundedAt(FeatureLevel.LATEST);
+        World world = founded();
         Machine healthy = world.machine("n0");
         Machine ailing = world.machine("n2");
         cut(world, healthy, ailing);
@@ -46,7 +44,7 @@ class WaitingPeerTest {
     @ParameterizedTest
     @CsvSource({"n0,n1,n2", "n0,n2,n1", "n1,n0,n2", "n1,n2,n0", "n2,n0,n1", "n2,n1,n0"})
     void aNodeThatRestartedBehindABadLinkCanStandInForAPeer(String healthy, String ailing, String dying) {
-        World world = foundedAt(FeatureLevel.LATEST);
+        World world = founded();
         Runnable mend = cut(world, world.machine(healthy), world.machine(ailing));
         restart(world.machine(ailing));
         time.passMs(30_000);
@@ -59,7 +57,7 @@ class WaitingPeerTest {
 
     @Test
     void allStartBesideABadLinkThoughTheNodeBetweenIsBehind() {
-        World world = foundedAt(FeatureLevel.LATEST);
+        World world = founded();
         Machine between = world.machine("n1");
         between.kill();
         time.passMs(3000);
@@ -75,7 +73,7 @@ class WaitingPeerTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 12})
     void aNodeThatIsBehindJoinsNoDrillsFolderToTheRealOne(int restartsOfTheDrill) {
-        World world = foundedAt(FeatureLevel.LATEST);
+        World world = founded();
         world.machines().forEach(Machine::kill);
         World drill = new World(time, world.shape());
         world.machines()
@@ -113,20 +111,6 @@ class WaitingPeerTest {
             out.run();
             back.run();
         };
-    }
-
-    /** Release 0.3 gives its leaders 5 s to let it stop. */
-    @Test
-    void aNodeOfTheOldReleaseCanRestartJustAfterAPeersDeath() {
-        World world = foundedAt(FeatureLevel.V0_3);
-        world.machine("n2").cutPower();
-        time.passMs(1000);
-        Node stopping = world.machine("n0").node();
-        time.passUntil(stopping::leave, 5000);
-
-        restart(world.machine("n0"));
-
-        assertServes(world);
     }
 
     private static void restart(Machine machine) {

@@ -75,12 +75,10 @@ class ResolvedBeforeUpgradeTest {
     }
 
     private void upgrade() {
-        for (Machine machine : world.machines()) {
-            machine.upgrade();
-            machine.kill();
-            machine.start();
-            assertThat(time.passUntil(world::isReady, 60_000)).isTrue();
-        }
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::upgrade);
+        world.machines().forEach(Machine::start);
+        assertThat(time.passUntil(world::isReady, 60_000)).isTrue();
         time.passMs(30_000);
     }
 }
