@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # Who owns an id.
-plant split-no-pause split-ambush split/SplitRole 'pause(Stint.lastEntryBeforeSplit(leader, child));' ''
+plant split-no-pause split-ambush split/SplitDuty 'stint.endForSplit(child);' ''
 plant split-stale-read split-story leader/CheckoutLeader 'redirect(Subjects.of(query))' 'redirect(null)'
 plant split-stale-write split-story leader/CheckoutLeader 'redirect(Subjects.of(command))' 'redirect(null)'
 plant split-forgets-refunds split-story split/HistoryPiece 'case Stored.BREAK, Stored.BREAK_INDEX -> true;' 'case Stored.BREAK, Stored.BREAK_INDEX -> true; case Stored.REFUNDABLE -> false;'
@@ -15,7 +15,7 @@ plant split-own-stream split-ambush checkout/Outbox 'isShared ? parentStream : s
 plant split-parents-stream split-ambush checkout/Outbox 'isShared ? parentStream : source' 'queue.sharedUpTo > 0 ? parentStream : source'
 
 # Events.
-plant split-repeats-events split-story events/EventsExtension 'position == 0 ? ownership.firstOwnPosition() : position' position
+plant split-repeats-events split-story events/EventsDuty 'position == 0 ? ownership.firstOwnPosition() : position' position
 plant split-child-first split-story api/FeedPager 'run.parentsEnd > 0 &&' 'false &&'
 plant split-child-unnamed split-unheard events/EventFeed 'kin.lastChild() >= knownShards' false
 
@@ -28,6 +28,6 @@ plant split-matches-again split-books reconcile/Matching 'positions.firstFrom(sc
 plant split-child-halts split-story replica/Voter '!placement.splits().isNew(shardId)' true
 plant split-parent-copied-first split-backups backup/BackupRoutes 'isFilling.get(false)' 'isFilling.get(Boolean.TRUE)' 'isFilling.get(true)' 'isFilling.get(false)'
 plant split-backup-lacks-child split-unheard backup/BarrierQuery 'shard >= from' false
-plant coverage-unchecked split-lists split/SplitRole '!Coverage.read(query).holdsAt(machine.shard.id(), ownership)' 'Coverage.read(query) == null'
+plant coverage-unchecked split-lists part/ShardLeader '!Coverage.read(query).holdsAt(shard, state.ownership())' 'Coverage.read(query) == null'
 plant filling-child-exhausted split-lists reconcile/NewestFirst ' && !all.isFilling(shards.get(shard))' ''
 plant routed-by-saved split-lists route/View 'requireNonNull(known).newest;' 'placement();'

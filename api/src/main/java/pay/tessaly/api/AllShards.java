@@ -7,7 +7,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
-import pay.tessaly.engine.extension.Coverage;
+import pay.tessaly.engine.part.Coverage;
 import pay.tessaly.engine.shard.ShardKinds;
 
 /** The checkout and ledger shards as of one moment, for a request whose answer must cover every id exactly once. */

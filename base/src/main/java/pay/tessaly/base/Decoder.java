@@ -65,6 +65,11 @@ public final class Decoder {
         return offset < end && buffer[offset] == small;
     }
 
+    /** Whether the next number is from 0 to below this one, which is at most 128. It takes nothing. */
+    public boolean startsBelow(int small) {
+        return offset < end && (buffer[offset] & 0xFF) < small;
+    }
+
     public boolean flag() {
         return number() != 0;
     }

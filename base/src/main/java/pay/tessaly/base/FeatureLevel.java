@@ -58,8 +58,15 @@ public enum FeatureLevel {
         return this == V0_2 ? out : out.number(-number());
     }
 
+    /** It takes nothing. */
+    public static boolean isMarkNext(Decoder in) {
+        return !in.startsBelow(Byte.MAX_VALUE + 1)
+                && in.remaining() > 0
+                && in.fork().number() < 0;
+    }
+
     /** Takes the mark, if there is one. */
     public static FeatureLevel readMark(Decoder in) {
-        return in.remaining() > 0 && in.fork().number() < 0 ? of(-in.number()) : V0_2;
+        return isMarkNext(in) ? of(-in.number()) : V0_2;
     }
 }

@@ -46,7 +46,6 @@ import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
-import pay.tessaly.cluster.statemachine.VersionedStateMachine;
 import pay.tessaly.cluster.store.DamageCounts;
 import pay.tessaly.cluster.store.LastTime;
 import pay.tessaly.cluster.store.Storage;
@@ -118,11 +117,7 @@ public final class Node {
                         reactor,
                         splittable,
                         placement -> reactors.getFirst().loop().execute(() -> membership.offer(placement)))
-                : new VersionedStateMachine(
-                        stateMachines.create(reactor, shard, history),
-                        shard.id(),
-                        config.newestLevel().floor(),
-                        () -> view.placement().featureLevel());
+                : stateMachines.create(reactor, shard, history);
         shared = new Replicas.Shared(
                 self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure, lineage);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));

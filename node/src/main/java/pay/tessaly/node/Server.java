@@ -1,6 +1,5 @@
 package pay.tessaly.node;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,13 +11,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Api;
 import pay.tessaly.api.Route;
-import pay.tessaly.api.events.EventViews;
 import pay.tessaly.api.operations.LossPause;
 import pay.tessaly.api.payments.ResentPayments;
-import pay.tessaly.backoffice.events.EventsExtension;
 import pay.tessaly.backoffice.events.Receiver;
-import pay.tessaly.backoffice.reconcile.ReconcileExtension;
-import pay.tessaly.backoffice.search.SearchExtension;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
@@ -26,7 +22,6 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.admission.GatewayCapacity;
-import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.CallTimeouts;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayScheduler;
@@ -41,12 +36,12 @@ import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.engine.leader.ShardContext;
 import pay.tessaly.engine.metrics.NodeMeters;
+import pay.tessaly.engine.part.ShardLeader;
+import pay.tessaly.engine.part.ShardMachine;
 import pay.tessaly.engine.recovery.Standby;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
-import pay.tessaly.money.reconcile.Books;
-import pay.tessaly.money.reconcile.CheckoutBooks;
-import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.part.ShardState;
 
 /** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
 public final class Server {
@@ -120,10 +115,20 @@ public final class Server {
 
     private StateMachine stateMachine(Reactor reactor, Shard shard, ShardHistory history) {
         var feed = new ShardFeed(new References(reactor.view().placement().clusterName()));
-        return StateMachines.create(
-                new ShardContext(reactor, shard, history, schedulerOf(reactor), feed, lastAnswers),
-                verifying,
-                books -> extensions(reactor, shard, history, books, feed));
+        var site = new ShardContext(reactor, shard, history, schedulerOf(reactor), feed, lastAnswers);
+        ShardState state = ShardStates.create(reactor.view().placement(), shard, history);
+        List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsOf(reactor));
+        var duties = new ShardDuties(site, state, config, verifying, settlements, feedSorter, receivers);
+        FeatureLevel floor = config.node().newestLevel().floor();
+        return new ShardMachine(
+                state,
+                leader -> new ShardLeader(
+                        shard.id(),
+                        state,
+                        leader,
+                        duties,
+                        floor,
+                        () -> reactor.view().placement().featureLevel()));
     }
 
     /** Made on first use, since keys hold the cluster's name, which a new node has yet to learn. */
@@ -149,36 +154,6 @@ public final class Server {
         });
     }
 
-    /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
-    private List<StateMachineExtension> extensions(
-            Reactor reactor, Shard shard, ShardHistory history, Books books, ShardFeed feed) {
-        List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsOf(reactor));
-        List<StateMachineExtension> extensions = new ArrayList<>(List.of(
-                new ReconcileExtension(
-                        reactor,
-                        shard,
-                        history,
-                        new Reconciliation(shard.id(), history, books),
-                        settlements,
-                        feed,
-                        feedSorter,
-                        meters.of(reactor)),
-                new EventsExtension(
-                        reactor,
-                        shard,
-                        history,
-                        books.ownership(),
-                        config.seal(),
-                        receivers,
-                        EventViews::forWebhook,
-                        meters.of(reactor))));
-        if (books instanceof CheckoutBooks checkouts) {
-            extensions.add(new SearchExtension(
-                    shard.id(), history, checkouts.shard(), config.node().logSegmentBytes()));
-        }
-        return extensions;
-    }
-
     private List<HttpGateway.Endpoint> endpointsOf(Reactor reactor) {
         List<HttpGateway.Endpoint> fresh = endpoints.apply(reactor.index()).stream()
                 .map(endpoint -> Standby.guard(reactor, endpoint))
@@ -190,6 +165,7 @@ public final class Server {
                         .toList();
     }
 
+    /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
     private List<Settlements> feedsOf(Reactor reactor) {
         return endpointsOf(reactor).stream()
                 .<Settlements>map(

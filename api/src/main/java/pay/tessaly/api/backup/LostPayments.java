@@ -9,7 +9,6 @@ import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
-import pay.tessaly.backoffice.reconcile.ReconcileExtension;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
@@ -23,6 +22,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
@@ -197,7 +197,7 @@ final class LostPayments {
         var query = new Query.OfRecovery(new RecoveryQuery.FindLateFact(row.id(), owner));
         exchange.write(
                 shard,
-                ReconcileExtension.addressed(new ReconcileCommand.TakeBack(row, parent)),
+                PartTag.RECONCILIATION.address(new ReconcileCommand.TakeBack(row, parent)),
                 _ -> exchange.read(shard, query, answer -> {
                     if (answer.flag()) {
                         boolean posted = answer.flag();

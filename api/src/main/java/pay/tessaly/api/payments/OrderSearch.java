@@ -14,7 +14,6 @@ import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.backoffice.search.Hits;
-import pay.tessaly.backoffice.search.SearchExtension;
 import pay.tessaly.backoffice.search.SearchQuery;
 import pay.tessaly.backoffice.search.Searched;
 import pay.tessaly.backoffice.search.Term;
@@ -24,6 +23,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Saga;
 import tools.jackson.core.JsonGenerator;
 
@@ -117,7 +117,7 @@ final class OrderSearch {
     }
 
     private Encodable query(Source source) {
-        return SearchExtension.addressed(new SearchQuery(term, source.next, share - source.hits.size()));
+        return PartTag.SEARCH.address(new SearchQuery(term, source.next, share - source.hits.size()));
     }
 
     /** Shards answer at different times, so ids that changed hands meanwhile would be missing, or there twice. */

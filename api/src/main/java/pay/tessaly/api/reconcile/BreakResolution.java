@@ -7,11 +7,11 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Valid;
-import pay.tessaly.backoffice.reconcile.ReconcileExtension;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
@@ -107,7 +107,7 @@ final class BreakResolution {
         ReconcileCommand command = direction == null
                 ? new ReconcileCommand.Resolve(id.number(), keyName, how, note, version)
                 : new ReconcileCommand.ResolveUnknown(id.number(), keyName, how, note, direction, currency, amount);
-        exchange.write(id.shard(), ReconcileExtension.addressed(command), answer -> {
+        exchange.write(id.shard(), PartTag.RECONCILIATION.address(command), answer -> {
             requireResolvedAsAsked(Break.read(answer));
             BreakRoutes.show(exchange, id, MAX_POSTING_POLLS);
         });

@@ -2,10 +2,10 @@ package pay.tessaly.api.reconcile;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
-import pay.tessaly.backoffice.reconcile.ReconcileExtension;
 import pay.tessaly.engine.gateway.FeedRows;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.OperationRef;
@@ -24,7 +24,7 @@ public final class LateFactCallbacks {
         }
         exchange.write(
                 exchange.placement().owner(ShardKinds.of(ref), ref.owner()),
-                ReconcileExtension.addressed(new ReconcileCommand.TakeBack(fact, ref)),
+                PartTag.RECONCILIATION.address(new ReconcileCommand.TakeBack(fact, ref)),
                 _ -> then.run());
     }
 

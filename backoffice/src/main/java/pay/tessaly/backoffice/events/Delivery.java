@@ -95,20 +95,19 @@ public final class Delivery {
     private boolean suspending;
     private boolean ended;
 
-    Delivery(Webhook webhook, DeliveryPosition position, EventsExtension extension, Leader leader) {
+    Delivery(Webhook webhook, DeliveryPosition position, EventsDuty duty, Leader leader) {
         this.webhook = webhook;
         this.leader = leader;
-        history = extension.history;
-        loop = extension.reactor.loop();
-        String opened = extension.seal.open(webhook.sealedSecret());
+        history = duty.history;
+        loop = duty.reactor.loop();
+        String opened = duty.seal.open(webhook.sealedSecret());
         secret = opened == null ? null : new WebhookSecret(opened);
-        receiver = extension.receivers.open(
-                extension.reactor.index(), webhook.url().resolve("/"));
-        views = extension.views;
-        reactor = extension.reactor;
-        lag = new DeliveryLag(history, event -> extension.views.apply(event).atMs());
+        receiver = duty.receivers.open(duty.reactor.index(), webhook.url().resolve("/"));
+        views = duty.views;
+        reactor = duty.reactor;
+        lag = new DeliveryLag(history, event -> duty.views.apply(event).atMs());
         window = new DeliveryWindow(
-                loop, () -> extension.reactor.view().newest().shards().size());
+                loop, () -> duty.reactor.view().newest().shards().size());
         pace = new BackgroundPace(loop, leader);
         next = position.next();
         backlog = position.backlog().copy();

@@ -4,7 +4,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.money.part.PartTag;
 
 /** What can be read of a shard's events. */
 public sealed interface EventQuery extends Encodable {
@@ -18,7 +18,7 @@ public sealed interface EventQuery extends Encodable {
 
     @Override
     default void write(Encoder out) {
-        out.number(StateMachineExtension.EVENTS);
+        out.number(PartTag.WEBHOOKS.number());
         switch (this) {
             case From(long position, int limit) ->
                 out.number(0).number(position).number(limit);
@@ -27,7 +27,7 @@ public sealed interface EventQuery extends Encodable {
         }
     }
 
-    /** Reads what follows the extension's tag. */
+    /** Reads what follows the part's tag. */
     static EventQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {

@@ -12,6 +12,7 @@ import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.ReconcileCommand;
@@ -116,7 +117,7 @@ final class FailureCourier implements Matching.OtherShards {
     private boolean deliver(ReconcileCommand command, String kind, String id) {
         if (sent.putIfAbsent(command, false) == null) {
             int target = reactor.view().placement().owner(kind, id).id();
-            reactor.router().write(target, ReconcileExtension.addressed(command), answer -> {
+            reactor.router().write(target, PartTag.RECONCILIATION.address(command), answer -> {
                 if (answer instanceof Answer.Ok) {
                     sent.put(command, true);
                 } else {

@@ -4,7 +4,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.engine.extension.StateMachineExtension;
+import pay.tessaly.money.part.PartTag;
 
 /** What can be read from a shard's reconciliation. */
 public sealed interface ReconcileQuery extends Encodable {
@@ -40,7 +40,7 @@ public sealed interface ReconcileQuery extends Encodable {
 
     @Override
     default void write(Encoder out) {
-        out.number(StateMachineExtension.RECONCILIATION);
+        out.number(PartTag.RECONCILIATION.number());
         switch (this) {
             case Rows(int gateway, int shard, long afterSeq) ->
                 out.number(0).number(gateway).number(shard).number(afterSeq);
@@ -69,7 +69,7 @@ public sealed interface ReconcileQuery extends Encodable {
         }
     }
 
-    /** Reads what follows the extension's tag. */
+    /** Reads what follows the part's tag. */
     static ReconcileQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
@@ -90,7 +90,7 @@ public sealed interface ReconcileQuery extends Encodable {
 
     private static SortedFor readSortedFor(Decoder in) {
         int shards = in.count();
-        if (in.count() != StateMachineExtension.RECONCILIATION || in.startsWith(13)) {
+        if (in.count() != PartTag.RECONCILIATION.number() || in.startsWith(13)) {
             throw new MalformedException("expected a query for rows");
         }
         return new SortedFor(shards, read(in));

@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
@@ -19,13 +20,14 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
-import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.Redirect;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.LateFact;
@@ -37,7 +39,7 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
 /** A shard's reconciliation while one replica leads: it fetches rows, has them matched, and commits the results. */
-final class Reconciler implements StateMachineExtension.Duty {
+final class Reconciler implements Duty {
     private static final long COMMIT_MS = 1000;
 
     /** With this much waiting, progress is large, and is saved less often. */
@@ -45,7 +47,7 @@ final class Reconciler implements StateMachineExtension.Duty {
 
     private static final long BUSY_COMMIT_MS = 5000;
 
-    private final ReconcileExtension extension;
+    private final ReconcileContext context;
     private final Reconciliation state;
     private final Reactor reactor;
     private final Leader leader;
@@ -74,28 +76,28 @@ final class Reconciler implements StateMachineExtension.Duty {
     private boolean workDue;
     private boolean ended;
 
-    Reconciler(ReconcileExtension extension, Leader leader, BackupHold backup) {
-        this.extension = extension;
+    Reconciler(ReconcileContext context, Leader leader, BackupHold backup) {
+        this.context = context;
         this.leader = leader;
-        pace = new BackgroundPace(extension.reactor().loop(), leader);
-        state = extension.state();
-        reactor = extension.reactor();
+        pace = new BackgroundPace(context.reactor().loop(), leader);
+        state = context.state();
+        reactor = context.reactor();
         startedMs = reactor.loop().nowMs();
         proposedAdvances = state.advances();
         var references = new References(reactor.view().placement().clusterName());
-        mending = new Mending(extension.history(), state, references, this::propose);
-        failures = new FailureTotals(state, extension.feeds().size());
-        resolvedRows = new ResolvedRows(state, extension.feeds().size());
+        mending = new Mending(context.history(), state, references, this::propose);
+        failures = new FailureTotals(state, context.feeds().size());
+        resolvedRows = new ResolvedRows(state, context.feeds().size());
         courier = new FailureCourier(
-                reactor, extension.shard().id(), state, extension.feeds().size(), backup, this::propose);
+                reactor, context.shard().id(), state, context.feeds().size(), backup, this::propose);
         matching = new Matching(
-                extension.history(), state, references, extension.feeds().size(), this::propose, courier, startedMs);
-        witness = new FeedWitness(matching, extension.feeds(), references, state.breaks(), () -> committedUpToMs);
-        stopWitnessing = extension.shardFeed().attach(witness);
-        stopMeasuring = extension.meters().watch(this::measure);
-        for (int gateway = 0; gateway < extension.feeds().size(); gateway++) {
+                context.history(), state, references, context.feeds().size(), this::propose, courier, startedMs);
+        witness = new FeedWitness(matching, context.feeds(), references, state.breaks(), () -> committedUpToMs);
+        stopWitnessing = context.shardFeed().attach(witness);
+        stopMeasuring = context.meters().watch(this::measure);
+        for (int gateway = 0; gateway < context.feeds().size(); gateway++) {
             int number = gateway;
-            if (readerOf(gateway).id() == extension.shard().id()) {
+            if (readerOf(gateway).id() == context.shard().id()) {
                 positions.put(
                         gateway,
                         new PositionKeeper(
@@ -115,9 +117,7 @@ final class Reconciler implements StateMachineExtension.Duty {
         return readers.computeIfAbsent(
                 gateway,
                 _ -> new FeedReader(
-                        reactor,
-                        new RepeatedReads(extension.feeds().get(gateway), reactor.loop()),
-                        extension.sorter()));
+                        reactor, new RepeatedReads(context.feeds().get(gateway), reactor.loop()), context.sorter()));
     }
 
     private FeedSource source(int gateway) {
@@ -126,7 +126,7 @@ final class Reconciler implements StateMachineExtension.Duty {
                 _ -> new FeedSource(
                         reactor,
                         gateway,
-                        extension.shard().id(),
+                        context.shard().id(),
                         readerOf(gateway).id()));
     }
 
@@ -209,7 +209,7 @@ final class Reconciler implements StateMachineExtension.Duty {
 
     private void fetch(FeedCursor cursor, long askedMs) {
         cursor.dueMs = Long.MAX_VALUE;
-        int self = extension.shard().id();
+        int self = context.shard().id();
         Consumer<@Nullable FeedBatch> take = batch -> {
             long nowMs = reactor.loop().nowMs();
             cursor.dueMs = nowMs + FeedSource.pauseMs(batch, cursor.fetchedSeq);
@@ -231,7 +231,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     }
 
     private boolean isKnown(int gateway) {
-        return gateway < extension.feeds().size();
+        return gateway < context.feeds().size();
     }
 
     private static FeedBatch unknownFeed(long afterSeq) {
@@ -265,11 +265,11 @@ final class Reconciler implements StateMachineExtension.Duty {
     }
 
     private void propose(ReconcileCommand command) {
-        leader.propose(ReconcileExtension.addressed(command));
+        leader.propose(PartTag.RECONCILIATION.address(command));
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command) {
+    public @Nullable Answer screen(Decoder command, Encoder logged) {
         return switch (ReconcileCommand.read(command)) {
             case ReconcileCommand.TakeBack fact -> redirect(fact.parent().owner());
             case ReconcileCommand.Reinstate record -> redirect(record.checkout());
@@ -292,13 +292,13 @@ final class Reconciler implements StateMachineExtension.Duty {
     }
 
     private @Nullable Answer redirect(String id) {
-        return Redirect.ofId(ownership(), extension.shard().id(), id);
+        return Redirect.ofId(ownership(), context.shard().id(), id);
     }
 
     /** A child has copies of its parent's other breaks too, which no id names. */
     private @Nullable Answer redirectBreak(int number) {
         if (ownership().isFilling()) {
-            return new Answer.Moved(extension.shard().id());
+            return new Answer.Moved(context.shard().id());
         }
         Break found = state.breaks().find(number);
         if (found == null || ownership().owns(found.subject())) {
@@ -320,11 +320,6 @@ final class Reconciler implements StateMachineExtension.Duty {
             default -> null;
         };
         reply.accept(refusal != null ? refusal : Answer.ok(answer(query)::writeReply));
-    }
-
-    @Override
-    public Reply answer(Decoder query) {
-        return answer(ReconcileQuery.read(query));
     }
 
     private Reply answer(ReconcileQuery query) {
@@ -386,7 +381,7 @@ final class Reconciler implements StateMachineExtension.Duty {
                 committedUpToMs == Matching.NEVER || isBehind
                         ? ShardStatus.UNKNOWN
                         : reactor.loop().nowMs() - committedUpToMs,
-                rests ? extension.history().end() : ShardStatus.UNKNOWN,
+                rests ? context.history().end() : ShardStatus.UNKNOWN,
                 matching.cursors().stream()
                         .map(cursor -> new ShardStatus.Feed(cursor.takenSeq, cursor.problem))
                         .toList(),
@@ -400,7 +395,7 @@ final class Reconciler implements StateMachineExtension.Duty {
     }
 
     private List<Sums> besideFeeds() {
-        return IntStream.range(0, extension.feeds().size())
+        return IntStream.range(0, context.feeds().size())
                 .mapToObj(gateway -> {
                     Sums sums = resolvedRows.of(gateway);
                     sums.add(failures.of(gateway));

@@ -7,13 +7,19 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.part.Splitting;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
 
 /**
  * The replicated part of a shard's search index. Only the leader builds a {@link Run}, and it commits it piece by piece.
  * The pages are records like any other, so checksums, repair, rebuilds and backups need know nothing of them.
  */
-final class StoredRuns implements Encodable {
+public final class StoredRuns implements Part {
     /**
      * Some of the next run's pages.
      *
@@ -41,7 +47,7 @@ final class StoredRuns implements Encodable {
     private LongArrayList pages = new LongArrayList();
     private long end;
 
-    StoredRuns(ShardHistory history) {
+    public StoredRuns(ShardHistory history) {
         this.history = history;
     }
 
@@ -53,6 +59,23 @@ final class StoredRuns implements Encodable {
     /** The runs cover all history before this. */
     long end() {
         return end;
+    }
+
+    @Override
+    public PartTag tag() {
+        return PartTag.SEARCH;
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs, Effects effects) {
+        add(Piece.read(command));
+        return Verdict.OK;
+    }
+
+    /** The child's leader indexes the records that it has copied, as it does any others. */
+    @Override
+    public Splitting splitting() {
+        return Splitting.STAYS_WITH_PARENT;
     }
 
     void add(Piece piece) {
@@ -89,7 +112,8 @@ final class StoredRuns implements Encodable {
         writeTable(out.number(end).list(runs, Run::write));
     }
 
-    void load(Decoder in) {
+    @Override
+    public void load(Decoder in) {
         end = in.number();
         runs.addAll(in.list(Run::read));
         firsts = Run.readRising(in);

@@ -84,7 +84,7 @@ class MendingTest {
             tell("won2", Movement.Type.CHARGEBACK_REVERSAL, second);
         }
         shard.ownership().halve(2);
-        HandoverPart.appendAll(history, 2, new byte[1]);
+        HandoverPart.appendAll(history, 2, FeatureLevel.V0_3, new byte[1]);
         tell("won2", Movement.Type.CHARGEBACK_REVERSAL, second);
 
         upgrade(FeatureLevel.V0_4);
@@ -104,7 +104,7 @@ class MendingTest {
         chargeBackTwoOrders(here, idIn(HashSlice.WHOLE.given()));
         upgrade(FeatureLevel.V0_3);
         shard.ownership().halve(1);
-        HandoverPart.appendAll(history, 1, new byte[1]);
+        HandoverPart.appendAll(history, 1, FeatureLevel.V0_3, new byte[1]);
         byte[] image = state.toBytes();
         state = new Reconciliation(2, history, new CheckoutBooks(shard, () -> Effects.NONE));
         state.upgrade(FeatureLevel.V0_3);

@@ -9,6 +9,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.SpareHolds;
 import pay.tessaly.engine.gateway.WaitingShoppers;
@@ -19,6 +20,7 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.Redirect;
+import pay.tessaly.engine.split.SplitBriefings;
 import pay.tessaly.engine.split.Subjects;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -252,6 +254,14 @@ public final class CheckoutLeader extends SagaLeader {
         } else if (query instanceof Query.Cut cut
                 && cut.query().leavesOut(orchestrator.ownership().lastHeir())) {
             reply.accept(Answer.unavailable("a shard was split while the backup began"));
+        } else if (query instanceof Query.Brief(Briefing briefing)) {
+            var briefings = new SplitBriefings(context.reactor().router(), leader, orchestrator.ownership());
+            if (briefings.isEarly(briefing)) {
+                reply.accept(new Answer.Moved(context.shard().id()));
+            } else {
+                briefings.passOn(briefing);
+                super.read(query, reply);
+            }
         } else {
             super.read(query, reply);
         }

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.ShardAdmission;
 import pay.tessaly.engine.backup.BackupBarrier;
@@ -15,6 +14,8 @@ import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.StepMeters;
+import pay.tessaly.engine.part.SagaDuty;
+import pay.tessaly.engine.part.ShardLeader;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.engine.shard.Intake;
@@ -31,7 +32,7 @@ import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Verdict;
 
 /** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
-public abstract class SagaLeader implements LeaderRole, BackupHold {
+public abstract class SagaLeader implements SagaDuty, BackupHold {
     final ShardContext context;
     final Leader leader;
     final BackupBarrier barrier;
@@ -75,10 +76,7 @@ public abstract class SagaLeader implements LeaderRole, BackupHold {
     /** The answer to a command that is newer than the shard, or null. */
     @Nullable
     Answer refusalByLevel(Command command) {
-        return sagas.level().atLeast(command.since())
-                ? null
-                : Answer.unavailable("this needs every node to run release "
-                        + command.since().release() + " or later");
+        return sagas.level().atLeast(command.since()) ? null : ShardLeader.tooNew(command.since());
     }
 
     /** A callback's outcome is followed by its operation's fingerprint. Only what the dispatcher makes of it is logged. */
@@ -179,7 +177,8 @@ public abstract class SagaLeader implements LeaderRole, BackupHold {
         }
     }
 
-    void carryOut(Effect effect) {
+    @Override
+    public void carryOut(Effect.OnSagas effect) {
         switch (effect) {
             case Effect.CallOpened(GatewayCall call) -> opened(call);
             case Effect.CapturesOpened(Saga checkout) -> capturesOpened(checkout);

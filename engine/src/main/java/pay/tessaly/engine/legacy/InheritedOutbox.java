@@ -1,9 +1,9 @@
 package pay.tessaly.engine.legacy;
 
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.cluster.statemachine.OldWork;
 import pay.tessaly.engine.leader.OutboxRelay;
 import pay.tessaly.engine.leader.ShardContext;
+import pay.tessaly.engine.part.OldWork;
 import pay.tessaly.money.checkout.Outbox;
 
 /**

@@ -86,13 +86,7 @@ public sealed interface Query extends Encodable {
     record Settle(ManualSettlement asked) implements Query {}
 
     /** From the shard's last leader. */
-    record Brief(Briefing briefing) implements Query {
-        private static final int TAG = 52;
-
-        public static boolean starts(Decoder query) {
-            return query.startsWith(TAG);
-        }
-    }
+    record Brief(Briefing briefing) implements Query {}
 
     /** From an earlier leader of the call. */
     record Refused(Briefing.Refusal refusal) implements Query {}
@@ -121,7 +115,7 @@ public sealed interface Query extends Encodable {
             case OfLedger(LedgerQuery query) -> query.write(out.number(20));
             case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
             case Inspect(InspectionQuery query) -> query.write(out.number(50));
-            case Brief(Briefing briefing) -> briefing.write(out.number(Brief.TAG));
+            case Brief(Briefing briefing) -> briefing.write(out.number(52));
             case Refused(Briefing.Refusal refusal) -> refusal.write(out.number(53));
             case Cut(BarrierQuery query) -> query.write(out.number(41));
             case OfRecovery(RecoveryQuery query) -> query.write(out.number(42));
@@ -151,7 +145,7 @@ public sealed interface Query extends Encodable {
             case 30 -> new JournalBetween(Span.read(in), in.number(), in.count());
             case 40 -> new Trace(in.text(), in.text());
             case 50 -> new Inspect(InspectionQuery.read(in));
-            case Brief.TAG -> new Brief(Briefing.read(in));
+            case 52 -> new Brief(Briefing.read(in));
             case 53 -> new Refused(Briefing.Refusal.read(in));
             case 41 -> new Cut(BarrierQuery.read(in));
             case 42 -> new OfRecovery(RecoveryQuery.read(in));

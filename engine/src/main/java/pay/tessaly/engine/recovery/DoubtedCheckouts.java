@@ -13,7 +13,6 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
-import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.money.checkout.Checkout;
@@ -21,6 +20,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Restoration;
 import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
@@ -216,9 +216,8 @@ final class DoubtedCheckouts {
                                 row.ref, row.movement.amount(), row.movement.parent(), row.movement.id()));
             }
         }
-        leader.propose(StateMachineExtension.addressed(
-                StateMachineExtension.RECONCILIATION,
-                new ReconcileCommand.Reinstate(id, record.traces(), refunds, facts)));
+        leader.propose(
+                PartTag.RECONCILIATION.address(new ReconcileCommand.Reinstate(id, record.traces(), refunds, facts)));
         if (record.mayHaveSpareHold()) {
             leader.propose(new CheckoutCommand.WatchHold(id));
         }

@@ -5,7 +5,6 @@ import java.util.function.BooleanSupplier;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.extension.StateMachineExtension;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.References;
@@ -16,6 +15,7 @@ import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Movement;
@@ -201,8 +201,7 @@ final class LostTransfers {
     }
 
     private void save(Decline decline) {
-        leader.propose(StateMachineExtension.addressed(
-                StateMachineExtension.RECONCILIATION,
+        leader.propose(PartTag.RECONCILIATION.address(
                 new ReconcileCommand.TakeBack(Movement.failureOf(decline), decline.ref())));
     }
 

@@ -3,12 +3,15 @@ package pay.tessaly.engine.split;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.money.saga.Ownership;
 
@@ -21,7 +24,8 @@ final class Filler {
 
     private static final long RETRY_MS = 500;
 
-    private final SplittableShard machine;
+    private final SplitState state;
+    private final Reactor reactor;
     private final Ownership ownership;
     private final Router router;
     private final Leader leader;
@@ -32,14 +36,15 @@ final class Filler {
     private boolean isWaiting;
     private boolean isDone;
 
-    Filler(SplittableShard machine, Leader leader, Split split) {
-        this.machine = machine;
+    Filler(Reactor reactor, Leader leader, SplitState state, Split split) {
+        this.reactor = reactor;
+        this.state = state;
         this.leader = leader;
         this.split = split;
-        ownership = machine.ownership();
-        router = machine.reactor.router();
-        pace = new BackgroundPace(machine.reactor.loop(), leader);
-        fetchedUpTo = machine.copiedUpTo();
+        ownership = state.ownership();
+        router = reactor.router();
+        pace = new BackgroundPace(reactor.loop(), leader);
+        fetchedUpTo = state.copiedUpTo();
     }
 
     void proceed() {
@@ -58,7 +63,7 @@ final class Filler {
     }
 
     private boolean isAt(Split.Stage stage) {
-        return machine.reactor.view().placement().splits().isAt(split.child(), stage);
+        return reactor.view().placement().splits().isAt(split.child(), stage);
     }
 
     /** Once it has caught up, the parent may have given the ids up, and little is left to copy. */
@@ -67,6 +72,7 @@ final class Filler {
     }
 
     private void onPiece(HistoryPiece piece) {
+        followParentsLevel(piece);
         leader.propose(new SplitCommand.Copy(piece));
         fetchedUpTo = piece.next();
         hasFetchedAll = piece.reach() == HistoryPiece.Reach.END_OF_HANDOVER;
@@ -77,12 +83,23 @@ final class Filler {
         }
     }
 
+    /** The parent may have heard of an upgrade first, and hand over parts that a lower level's image has no place for. */
+    private void followParentsLevel(HistoryPiece piece) {
+        if (piece.reach() == HistoryPiece.Reach.END_OF_HANDOVER) {
+            FeatureLevel level = HandoverPart.read(
+                            new Decoder(piece.records().getLast().value()))
+                    .level();
+            if (!state.level().atLeast(level)) {
+                leader.propose(level::writeMark);
+            }
+        }
+    }
+
     /** The parent hears first, since the directory may split it again as soon as it knows. */
     private void announce() {
-        var taken = new SplitCommand.Taken(split.child(), machine.parkedHoldsTaken());
+        var taken = new SplitCommand.Taken(split.child(), state.parkedHoldsTaken());
         Split owning = split.at(Split.Stage.OWNING);
-        var news = new DirectoryCommand.Configure(
-                machine.reactor.loop().random().nextLong(), owning.setting(), owning.value());
+        var news = new DirectoryCommand.Configure(reactor.loop().random().nextLong(), owning.setting(), owning.value());
         router.write(split.parent(), taken, ifOk(_ -> router.write(Shard.DIRECTORY_ID, news, ifOk(_ -> finish()))));
     }
 

@@ -3,7 +3,7 @@ package pay.tessaly.engine.split;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.engine.extension.CopiedPositions;
+import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.saga.Stored;
 
 /** Where the copies of a parent's records lie in its child's history. It is kept there too, in pages that link backwards. */

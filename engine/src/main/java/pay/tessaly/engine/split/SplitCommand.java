@@ -5,10 +5,10 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.part.PartTag;
 
 /** The steps of a split, in their order. Each may be repeated. Since V0_3. */
 sealed interface SplitCommand extends Encodable {
-    /** It starts these and {@link HistoryPiece.Query}, and is clear of the sagas' and the extensions' tags. */
     int TAG = 90;
 
     /** In the child's log, from its own leader. The piece that ends the handover makes it the owner. */
@@ -20,13 +20,9 @@ sealed interface SplitCommand extends Encodable {
     /** In the parent's log. Only the child has counted the parked holds that it took. */
     record Taken(int child, long parkedHolds) implements SplitCommand {}
 
-    static boolean starts(Decoder message) {
-        return message.startsWith(TAG);
-    }
-
     @Override
     default void write(Encoder out) {
-        out.number(TAG);
+        out.number(PartTag.SPLITS.number());
         switch (this) {
             case Copy(HistoryPiece piece) -> piece.write(out.number(0));
             case Give(int child, HashSlice slice) -> slice.write(out.number(1).number(child));
@@ -35,8 +31,8 @@ sealed interface SplitCommand extends Encodable {
         }
     }
 
+    /** Reads what follows the part's tag. */
     static SplitCommand read(Decoder in) {
-        in.number();
         int step = in.count();
         return switch (step) {
             case 0 -> new Copy(HistoryPiece.read(in));

@@ -1,15 +1,27 @@
 package pay.tessaly.money.checkout;
 
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.money.part.CopiedPositions;
+import pay.tessaly.money.part.Sections;
+import pay.tessaly.money.part.Splitting;
 import pay.tessaly.money.saga.Stored;
 
 /** Both sides of a split, for what an {@link Orchestrator} holds. */
-public record Handover(Orchestrator shard) {
-    /** In the child: takes a copy of one of the parent's records. Returns false if it is nothing to the sagas. */
+public final class Handover implements Splitting {
+    private final Orchestrator shard;
+    private final int ownStream;
+    private long parkedHoldsTaken;
+
+    Handover(Orchestrator shard, int ownStream) {
+        this.shard = shard;
+        this.ownStream = ownStream;
+    }
+
+    @Override
     public boolean inherit(int kind, String key, Decoder value) {
         boolean isCheckout = kind == Stored.CHECKOUT || kind == Stored.PARKED;
         if (isCheckout) {
@@ -18,8 +30,9 @@ public record Handover(Orchestrator shard) {
         return isCheckout;
     }
 
-    /** In the parent: gives up all that it has in memory of these ids. It keeps the outbox, which both shards relay. */
-    public void give(HashSlice given, int ownStream, Encoder out) {
+    /** The parent keeps the outbox, which both shards relay. */
+    @Override
+    public void give(HashSlice given, Encoder out) {
         shard.restoration().write(out);
         shard.checkouts().handOver(given::contains, out);
         shard.refunds().handOver(key -> given.contains(Stored.idIn(key)), out);
@@ -29,19 +42,26 @@ public record Handover(Orchestrator shard) {
         out.list(watched, (id, to) -> to.text(id));
         shard.outbox().write(out.number(ownStream));
         out.number(shard.firstLevelEnd());
+        if (shard.level().atLeast(Sections.TAGGED_SINCE)) {
+            shard.spoiledKeys().write(given::contains, out);
+        }
     }
 
-    /** In the child, once it has all the records. Returns how many of the parent's parked holds are now its own.
-     *
-     * @param copiesFrom gives where the copies of the records from one of the parent's positions on begin
-     */
-    public long take(Decoder in, LongUnaryOperator copiesFrom) {
+    @Override
+    public void take(Decoder in, FeatureLevel written, CopiedPositions positions) {
         shard.restoration().load(in);
-        long parked = shard.checkouts().takeOver(in);
+        parkedHoldsTaken = shard.checkouts().takeOver(in);
         shard.refunds().takeOver(in);
         shard.watchedHolds().addAll(in.list(Decoder::text));
         shard.outbox().share(in.count(), in);
-        shard.endFirstLevelAt(copiesFrom.applyAsLong(in.number()));
-        return parked;
+        shard.endFirstLevelAt(positions.firstFrom(in.number()));
+        if (written.atLeast(Sections.TAGGED_SINCE)) {
+            shard.spoiledKeys().load(in);
+        }
+    }
+
+    /** Within the command that takes over: how many of the parent's parked holds are now the child's. */
+    public long parkedHoldsTaken() {
+        return parkedHoldsTaken;
     }
 }

@@ -16,6 +16,8 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
@@ -31,7 +33,7 @@ import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /** One checkout shard: it hands each command to the saga that it concerns. */
-public final class Orchestrator implements SagaStateMachine {
+public final class Orchestrator implements SagaStateMachine, Part {
     private final Sagas<Checkout> checkouts;
     private final Sagas<Refund> refunds;
     private final Refundable refundable;
@@ -42,6 +44,7 @@ public final class Orchestrator implements SagaStateMachine {
     private final Clawbacks clawbacks;
     private final Declines declines;
     private final Ownership ownership;
+    private final Handover handover;
     private final Restoration restoration = new Restoration(this);
     private final SpoiledKeys spoiledKeys = new SpoiledKeys();
     private FeatureLevel level = FeatureLevel.V0_2;
@@ -50,10 +53,12 @@ public final class Orchestrator implements SagaStateMachine {
     private long firstLevelEnd;
 
     public Orchestrator(ShardHistory history, int ledgerShards) {
-        this(history, ledgerShards, new Ownership());
+        this(history, ledgerShards, new Ownership(), 0);
     }
 
-    public Orchestrator(ShardHistory history, int ledgerShards, Ownership ownership) {
+    /** @param stream the shard's index, by which the ledger knows its outbox */
+    public Orchestrator(ShardHistory history, int ledgerShards, Ownership ownership, int stream) {
+        handover = new Handover(this, stream);
         this.ownership = ownership;
         checkouts = new Sagas<>(history, Stored.CHECKOUT, Checkout::read);
         refunds = new Sagas<>(history, Stored.REFUND, Refund::read);
@@ -438,6 +443,16 @@ public final class Orchestrator implements SagaStateMachine {
     public void forEachOpenSaga(Consumer<Saga> action) {
         checkouts.open().forEach(action);
         refunds.open().forEach(action);
+    }
+
+    @Override
+    public PartTag tag() {
+        return PartTag.SAGAS;
+    }
+
+    @Override
+    public Handover splitting() {
+        return handover;
     }
 
     @Override

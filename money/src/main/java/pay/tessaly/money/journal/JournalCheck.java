@@ -14,6 +14,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.AccountsOnDisk.Name;
+import pay.tessaly.money.part.Sections;
 import pay.tessaly.money.saga.Stored;
 
 /**
@@ -34,8 +35,10 @@ public final class JournalCheck {
             int inMemory,
             Decoder rows) {
         static Image read(byte[] bytes) {
-            Decoder in = new Decoder(bytes);
-            boolean hasOnDisk = FeatureLevel.readMark(in).atLeast(FeatureLevel.V0_3);
+            Decoder whole = new Decoder(bytes);
+            FeatureLevel level = FeatureLevel.readMark(whole);
+            Decoder in = Sections.first(level, whole);
+            boolean hasOnDisk = level.atLeast(FeatureLevel.V0_3);
             Chain chain = Journal.readChain(in);
             Map<Long, Long> dayStarts = Days.readStarts(in);
             Map<String, Totals> totals = new TreeMap<>();

@@ -16,6 +16,9 @@ import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Trail;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.part.Splitting;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.saga.Declines;
@@ -31,7 +34,7 @@ import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /** One ledger shard: the journal, balances and payouts of a range of sellers. It sums to zero on its own. */
-public final class Ledger implements SagaStateMachine {
+public final class Ledger implements SagaStateMachine, Part {
     private final ShardHistory history;
     private final Journal journal;
     private final Sagas<Payout> payouts;
@@ -333,6 +336,16 @@ public final class Ledger implements SagaStateMachine {
     @Override
     public void forEachOpenSaga(Consumer<Saga> action) {
         payouts.open().forEach(action);
+    }
+
+    @Override
+    public PartTag tag() {
+        return PartTag.SAGAS;
+    }
+
+    @Override
+    public Splitting splitting() {
+        return Splitting.NEVER;
     }
 
     @Override

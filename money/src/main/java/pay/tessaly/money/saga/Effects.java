@@ -5,16 +5,22 @@ import java.util.function.Consumer;
 
 /** Collects a command's effects. Nothing acts on them until it is wholly applied, and then only a shard's leader. */
 public final class Effects {
-    /** A follower's, which keeps nothing. */
+    /** For a change that nobody need act on. */
     public static final Effects NONE = new Effects();
 
     private static final Effect QUEUED = new Effect.EntriesQueued();
 
     private final ArrayDeque<Effect> collected = new ArrayDeque<>();
+    private boolean wanted = true;
+
+    /** A follower's are not, and so aren't kept. */
+    public void setWanted(boolean areWanted) {
+        wanted = areWanted;
+    }
 
     /** If not, a call needn't be described, which would decode its saga's texts. */
     public boolean areWanted() {
-        return this != NONE;
+        return wanted && this != NONE;
     }
 
     public void opened(GatewayCall call) {
@@ -41,6 +47,14 @@ public final class Effects {
         if (collected.peekLast() != QUEUED) {
             add(QUEUED);
         }
+    }
+
+    public void upgraded() {
+        add(new Effect.Upgraded());
+    }
+
+    public void idsMoved(boolean tookOver) {
+        add(new Effect.IdsMoved(tookOver));
     }
 
     private void add(Effect effect) {

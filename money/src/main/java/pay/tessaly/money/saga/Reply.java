@@ -7,6 +7,9 @@ import pay.tessaly.base.Encoder;
 /** What a command gives back to its sender: a {@link Verdict}, and after {@code OK} perhaps a value. */
 @FunctionalInterface
 public interface Reply {
+    /** For a command whose sender only waits for the commit. */
+    Reply NONE = _ -> {};
+
     void writeReply(Encoder out);
 
     static Reply of(Encodable value) {

@@ -2,21 +2,14 @@ package pay.tessaly.money.saga;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 
-/**
- * The whole state of one shard, as a deterministic state machine: the same commands and times give the same state.
- * Its binary form holds all that isn't in the history.
- */
-public interface SagaStateMachine extends Encodable {
-    Reply apply(Decoder command, long nowMs, Effects effects);
-
+/** What a shard's leader and its reconciliation see of its sagas, whichever kind of shard it is. */
+public interface SagaStateMachine {
     /** The shard's feature level, which decides the rules that it applies and the form of what it stores. */
     FeatureLevel level();
 
-    /** Called between two commands, or on the empty book before an image of that level is loaded. */
+    /** Called between two commands, or on the empty state before an image of that level is loaded. */
     void upgrade(FeatureLevel level);
 
     /** The saga with this key, open or final. */
@@ -29,7 +22,4 @@ public interface SagaStateMachine extends Encodable {
     void forEachOpenSaga(Consumer<Saga> action);
 
     SpoiledKeys spoiledKeys();
-
-    /** Fills an empty book from its binary form. */
-    void load(Decoder in);
 }

@@ -22,11 +22,12 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.JournalCheck;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.Sections;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.Reply;
-import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Verdict;
 
 /** A ledger on a history in memory, with a clock that the test sets. */
@@ -70,9 +71,8 @@ public final class Desk implements ShardHistory {
 
     /** The ledger's binary form, as a shard's image starts. */
     byte[] image() {
-        Encoder out = new Encoder();
-        ledger().level().writeMark(out);
-        ledger().write(out);
+        Encoder out = ledger().level().writeMark(new Encoder());
+        Sections.write(List.of(ledger()), ledger().level(), out, Part::write);
         return out.toBytes();
     }
 
@@ -97,7 +97,7 @@ public final class Desk implements ShardHistory {
         return applyTo(ledger(), whole);
     }
 
-    public Reply applyTo(SagaStateMachine shard, Encodable command) {
+    public Reply applyTo(Part shard, Encodable command) {
         Effects effects = new Effects();
         Reply reply = shard.apply(new Decoder(command.toBytes()), nowMs, effects);
         effects.drain(effect -> {

@@ -8,8 +8,7 @@ import pay.tessaly.base.HashRange;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
-import pay.tessaly.cluster.statemachine.VersionedStateMachine;
-import pay.tessaly.engine.split.SplittableShard;
+import pay.tessaly.engine.part.ShardMachine;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.simulation.world.World;
 
@@ -28,9 +27,8 @@ public final class TrueOwners {
         return world.machines().stream()
                 .map(machine -> machine.inspect(shard))
                 .anyMatch(replica -> replica != null
-                        && replica.lagging() instanceof VersionedStateMachine versioned
-                        && versioned.inner() instanceof SplittableShard splittable
-                        && condition.test(splittable.ownership()));
+                        && replica.lagging() instanceof ShardMachine machine
+                        && condition.test(machine.state().ownership()));
     }
 
     public static boolean hasTakenOver(World world, int child) {

@@ -1,4 +1,4 @@
-package pay.tessaly.engine.extension;
+package pay.tessaly.engine.part;
 
 import java.util.List;
 import pay.tessaly.base.Decoder;

@@ -1,39 +1,47 @@
-package pay.tessaly.engine.split;
+package pay.tessaly.engine.part;
 
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.statemachine.Leader;
 
-/** A part of a term as leader. To a role that is given one, its end is the end of the term. */
-final class Stint implements Leader {
-    /** Next to no entry, so that no role takes another part of a term for its neighbour. */
-    static final long NO_ENTRY = -2;
+/** The stretch of a term as leader in which the shard's ids stay the same. To a {@link Duty}, its end is the end of the term. */
+public final class Stint implements Leader {
+    /** Next to no entry, so that no duty takes another stint for its neighbour. */
+    private static final long NO_ENTRY = -2;
 
-    /** What a child's first part as owner follows. A child has only one, and only the leader that gave it its ids briefs it. */
-    static final long PARENTS_LAST_ENTRY = -4;
+    /** What a child's first stint as owner follows. A child has only one, and only the leader that gave it its ids briefs it. */
+    public static final long PARENTS_LAST_ENTRY = -4;
 
     private final Leader leader;
     private final long firstEntry;
+    private final Runnable onEnd;
     private long lastEntry = NO_ENTRY;
     private boolean over;
 
     /** @param firstEntry the term's, or one more than a negative number that stands for a split */
-    Stint(Leader leader, long firstEntry) {
+    Stint(Leader leader, long firstEntry, Runnable onEnd) {
+        this.onEnd = onEnd;
         this.leader = leader;
         this.firstEntry = firstEntry;
     }
 
-    /** Stands for this term's split for this child, and lies next to no other such number. */
-    static long lastEntryBeforeSplit(Leader leader, int child) {
-        return PARENTS_LAST_ENTRY - 2 * (1 + (leader.firstEntry() << Short.SIZE) + child);
+    /** Its last entry then stands for this term's split for this child, and lies next to no other such number. */
+    public void endForSplit(int child) {
+        end(PARENTS_LAST_ENTRY - 2 * (1 + (leader.firstEntry() << Short.SIZE) + child));
+    }
+
+    /** Ends this one if it still lasts, and gives the next. */
+    Stint afterSplit(boolean tookOver) {
+        long follows = tookOver ? PARENTS_LAST_ENTRY : lastEntry;
+        end(NO_ENTRY);
+        return new Stint(leader, follows == NO_ENTRY ? NO_ENTRY : follows + 1, onEnd);
     }
 
     void end(long withEntry) {
-        over = true;
-        lastEntry = withEntry;
-    }
-
-    boolean isOver() {
-        return over;
+        if (!over) {
+            over = true;
+            lastEntry = withEntry;
+            onEnd.run();
+        }
     }
 
     @Override

@@ -1,4 +1,4 @@
-package pay.tessaly.cluster.statemachine;
+package pay.tessaly.engine.part;
 
 /** What a leader must finish before its shard may rise from below {@link pay.tessaly.base.FeatureLevel#FLOOR}. */
 @FunctionalInterface

@@ -1,0 +1,48 @@
+package pay.tessaly.engine.part;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.money.part.PartTag;
+
+/** The duties of one {@link Stint}, by their parts' tags. A part that has none takes no command or query from a caller. */
+public final class Duties {
+    /** Starts a shard's duties. */
+    public interface Factory {
+        Duties start(Stint stint);
+
+        /** Comes in their place while the shard is below the floor. */
+        OldWork finishOldWork(Leader leader);
+    }
+
+    private final SagaDuty sagas;
+    private final Map<PartTag, Duty> byTag = new EnumMap<>(PartTag.class);
+
+    public Duties(SagaDuty sagas) {
+        this.sagas = sagas;
+        byTag.put(PartTag.SAGAS, sagas);
+    }
+
+    public Duties with(PartTag tag, Duty duty) {
+        byTag.put(tag, duty);
+        return this;
+    }
+
+    SagaDuty sagas() {
+        return sagas;
+    }
+
+    Duty of(PartTag tag) {
+        Duty duty = byTag.get(tag);
+        if (duty == null) {
+            throw MalformedException.unknown("part of this shard", tag.number());
+        }
+        return duty;
+    }
+
+    void forEach(Consumer<Duty> action) {
+        byTag.values().forEach(action);
+    }
+}

@@ -1,0 +1,176 @@
+package pay.tessaly.engine.part;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.saga.Effect;
+
+/**
+ * One term as a shard's leader. It raises the shard's level to the cluster's, and hands each command and query to the duty
+ * of the part whose tag it bears.
+ *
+ * <p>The duties run only at the floor or above, so only {@code apply} and the stored forms need to know of earlier levels.
+ *
+ * <p>A change of the shard's ids looks to them like an election. They end before its entry is proposed, and new ones start
+ * when it is applied. So no command that was screened for the old ids is applied after the entry, no read is answered for
+ * them, and no gateway call is started for them. Callers wait for that one commit.
+ */
+public final class ShardLeader implements LeaderRole {
+    private final int shard;
+    private final ShardState state;
+    private final Leader leader;
+    private final Duties.Factory factory;
+    private final FeatureLevel floor;
+    private final Supplier<FeatureLevel> clusterLevel;
+    private final Answer sendAgain;
+    private OldWork oldWork;
+    private FeatureLevel proposed;
+
+    /** The last that began. Null below the floor. */
+    private @Nullable Stint stint;
+
+    /** Null unless that stint lasts. */
+    private @Nullable Duties duties;
+
+    public ShardLeader(
+            int shard,
+            ShardState state,
+            Leader leader,
+            Duties.Factory factory,
+            FeatureLevel floor,
+            Supplier<FeatureLevel> clusterLevel) {
+        this.shard = shard;
+        this.state = state;
+        this.leader = leader;
+        this.factory = factory;
+        this.floor = floor;
+        this.clusterLevel = clusterLevel;
+        sendAgain = new Answer.Moved(shard);
+        proposed = state.level();
+        oldWork = proposed.atLeast(floor) ? OldWork.NONE : factory.finishOldWork(leader);
+        state.effects().setWanted(true);
+        followCluster();
+        startAtFloor();
+    }
+
+    /** Old work comes before the entry, since the next leader can tell only by the level that it is done. */
+    private void followCluster() {
+        if (oldWork.proceed() && !proposed.atLeast(clusterLevel.get())) {
+            proposed = clusterLevel.get();
+            leader.propose(proposed::writeMark);
+        }
+    }
+
+    private void startAtFloor() {
+        if (stint == null && state.level().atLeast(floor)) {
+            oldWork.end();
+            oldWork = OldWork.NONE;
+            start(new Stint(leader, leader.firstEntry(), this::endDuties));
+        }
+    }
+
+    private void start(Stint next) {
+        stint = next;
+        duties = factory.start(next);
+    }
+
+    private void endDuties() {
+        Duties ending = duties;
+        duties = null;
+        if (ending != null) {
+            ending.forEach(Duty::end);
+        }
+    }
+
+    void carryOut(Effect effect) {
+        switch (effect) {
+            case Effect.OnSagas onSagas -> {
+                if (duties != null) {
+                    duties.sagas().carryOut(onSagas);
+                }
+            }
+            case Effect.Upgraded() -> startAtFloor();
+            case Effect.IdsMoved(boolean tookOver) -> {
+                if (stint != null) {
+                    start(stint.afterSplit(tookOver));
+                }
+            }
+        }
+    }
+
+    @Override
+    public @Nullable Answer screen(Decoder command, Encoder logged) {
+        PartTag tag = PartTag.take(command);
+        if (duties == null || state.ownership().isFilling()) {
+            return notServing();
+        }
+        return exists(tag) ? duties.of(tag).screen(command, logged) : tooNew(tag.since());
+    }
+
+    @Override
+    public void read(Decoder query, Consumer<Answer> reply) {
+        if (duties == null) {
+            reply.accept(notServing());
+        } else if (Coverage.starts(query) && !Coverage.read(query).holdsAt(shard, state.ownership())) {
+            reply.accept(Answer.unavailable("a shard is being split"));
+        } else {
+            PartTag tag = PartTag.take(query);
+            if (exists(tag)) {
+                duties.of(tag).read(query, reply);
+            } else {
+                reply.accept(tooNew(tag.since()));
+            }
+        }
+    }
+
+    private boolean exists(PartTag tag) {
+        return state.level().atLeast(tag.since());
+    }
+
+    /** The answer to a command or query that is newer than the shard. */
+    public static Answer tooNew(FeatureLevel since) {
+        return Answer.unavailable("this needs every node to run release " + since.release() + " or later");
+    }
+
+    /** A split takes one commit, and so does a new shard's rise to the floor. Their callers sit that out. */
+    private Answer notServing() {
+        return proposed.atLeast(floor)
+                ? sendAgain
+                : Answer.unavailable("the shard is being upgraded, for which the directory and the ledger must be up");
+    }
+
+    @Override
+    public void committed(long waitedMs, long tookMs) {
+        if (duties != null) {
+            duties.sagas().committed(waitedMs, tookMs);
+        }
+    }
+
+    /** What a child has copied is out of date until it takes over, so it has no other duty before that. */
+    @Override
+    public void tick() {
+        followCluster();
+        if (duties != null && state.ownership().isFilling()) {
+            duties.of(PartTag.SPLITS).tick();
+        } else if (duties != null) {
+            duties.forEach(Duty::tick);
+        }
+    }
+
+    @Override
+    public void end() {
+        state.effects().setWanted(false);
+        oldWork.end();
+        if (stint != null) {
+            stint.end(leader.lastEntry());
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package pay.tessaly.engine.part;
+
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.saga.Effect;
+import pay.tessaly.money.saga.Reply;
+
+/** The state machine of a checkout or ledger shard on one replica. While that leads, each command's effects are carried out. */
+public final class ShardMachine implements StateMachine {
+    private final ShardState state;
+    private final Function<Leader, ShardLeader> leaders;
+    private Consumer<Effect> carryOut = _ -> {};
+
+    public ShardMachine(ShardState state, Function<Leader, ShardLeader> leaders) {
+        this.state = state;
+        this.leaders = leaders;
+    }
+
+    public ShardState state() {
+        return state;
+    }
+
+    @Override
+    public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
+        Reply reply = state.apply(command, timeMs);
+        state.effects().drain(carryOut);
+        if (result != null) {
+            reply.writeReply(result);
+        }
+    }
+
+    @Override
+    public void write(Encoder out) {
+        state.write(out);
+    }
+
+    @Override
+    public void load(Decoder image) {
+        state.load(image);
+    }
+
+    @Override
+    public LeaderRole lead(Leader leader) {
+        ShardLeader role = leaders.apply(leader);
+        carryOut = role::carryOut;
+        return role;
+    }
+}

@@ -1,0 +1,73 @@
+package pay.tessaly.engine.split;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.part.Duty;
+import pay.tessaly.engine.part.Stint;
+import pay.tessaly.money.saga.Ownership;
+
+/** A leader's share in splits. A parent's serves its history and gives its ids up, and a child's fills its shard. */
+public final class SplitDuty implements Duty {
+    private static final Answer DONE = new Answer.Ok(new byte[0]);
+
+    private final Stint stint;
+    private final SplitState state;
+    private final Ownership ownership;
+    private final @Nullable Filler filler;
+
+    public SplitDuty(Reactor reactor, Shard shard, Stint stint, SplitState state) {
+        this.stint = stint;
+        this.state = state;
+        ownership = state.ownership();
+        Split origin = reactor.view().placement().splits().thatMade(shard.id());
+        filler = origin == null ? null : new Filler(reactor, stint, state, origin);
+    }
+
+    @Override
+    public @Nullable Answer screen(Decoder command, Encoder logged) {
+        return switch (SplitCommand.read(command)) {
+            case SplitCommand.Copy _ -> throw new MalformedException("only a child's own leader fills it");
+            case SplitCommand.Give(int child, HashSlice slice) -> screenGive(child, slice);
+            case SplitCommand.Taken(int child, long _) -> child == ownership.lastHeir() ? null : DONE;
+        };
+    }
+
+    /** An outbox shares one stream at most, so a child first sees its parent's entries posted. */
+    private @Nullable Answer screenGive(int child, HashSlice slice) {
+        if (ownership.heir(child) != null) {
+            return DONE;
+        }
+        if (!slice.equals(ownership.slice().given())
+                || state.orchestrator.outbox().isSharing()) {
+            return Answer.unavailable("the shard can't be split yet");
+        }
+        stint.endForSplit(child);
+        return null;
+    }
+
+    @Override
+    public void read(Decoder query, Consumer<Answer> reply) {
+        long from = query.number();
+        HistoryPiece piece =
+                HistoryPiece.of(state.history, new HistoryPiece.Query(query.count(), HashSlice.read(query), from));
+        reply.accept(piece == null ? Answer.unavailable("the shard has no such history to give") : Answer.ok(piece));
+    }
+
+    @Override
+    public void tick() {
+        if (filler != null) {
+            filler.proceed();
+        }
+    }
+
+    @Override
+    public void end() {}
+}

@@ -1,0 +1,130 @@
+package pay.tessaly.node;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import pay.tessaly.api.events.EventViews;
+import pay.tessaly.backoffice.events.DeliveryPositions;
+import pay.tessaly.backoffice.events.EventsDuty;
+import pay.tessaly.backoffice.events.Receiver;
+import pay.tessaly.backoffice.payouts.RunDriver;
+import pay.tessaly.backoffice.reconcile.ReconcileContext;
+import pay.tessaly.backoffice.reconcile.ReconciliationPart;
+import pay.tessaly.backoffice.search.SearchDuty;
+import pay.tessaly.backoffice.search.StoredRuns;
+import pay.tessaly.backoffice.verify.Verifier;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.leader.CheckoutLeader;
+import pay.tessaly.engine.leader.LedgerDuties;
+import pay.tessaly.engine.leader.LedgerLeader;
+import pay.tessaly.engine.leader.SagaLeader;
+import pay.tessaly.engine.leader.ShardContext;
+import pay.tessaly.engine.legacy.InheritedOutbox;
+import pay.tessaly.engine.part.Duties;
+import pay.tessaly.engine.part.OldWork;
+import pay.tessaly.engine.part.Stint;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.engine.split.SplitDuty;
+import pay.tessaly.engine.split.SplitState;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.saga.Reply;
+
+/**
+ * What the leader of each kind of shard does for the parts that {@link ShardStates} lists.
+ *
+ * @param verifying the node's one turn at verifying
+ * @param feeds one for each gateway
+ * @param feedSorter parses their pages, off the reactor
+ */
+record ShardDuties(
+        ShardContext site,
+        ShardState state,
+        ServerConfig config,
+        Semaphore verifying,
+        List<Settlements> feeds,
+        Executor feedSorter,
+        Receiver.Factory receivers)
+        implements Duties.Factory {
+
+    @Override
+    public Duties start(Stint stint) {
+        return isLedger() ? ofLedger(stint) : ofCheckouts(stint);
+    }
+
+    private boolean isLedger() {
+        return site.shard().kind().equals(ShardKinds.LEDGER);
+    }
+
+    private Duties ofCheckouts(Stint stint) {
+        Orchestrator orchestrator = state.part(Orchestrator.class);
+        int stretchBytes = config.node().logSegmentBytes();
+        return ofBothKinds(new CheckoutLeader(site, stint, orchestrator), stint)
+                .with(
+                        PartTag.SEARCH,
+                        new SearchDuty(site, stint, orchestrator, state.part(StoredRuns.class), stretchBytes))
+                .with(PartTag.SPLITS, new SplitDuty(site.reactor(), site.shard(), stint, state.part(SplitState.class)));
+    }
+
+    private Duties ofLedger(Stint stint) {
+        Ledger ledger = state.part(Ledger.class);
+        LedgerDuties.Factory backOffice = (leader, takeSpare) -> new BackOffice(
+                new RunDriver(site.reactor(), leader, ledger.finance(), takeSpare),
+                new Verifier(site.reactor(), site.shard().id(), verifying));
+        return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint);
+    }
+
+    private Duties ofBothKinds(SagaLeader sagas, Stint stint) {
+        var reconciling = new ReconcileContext(
+                site.reactor(),
+                site.shard(),
+                site.history(),
+                state.part(ReconciliationPart.class).state(),
+                feeds,
+                site.feed(),
+                feedSorter,
+                site.scheduler().meters());
+        return new Duties(sagas)
+                .with(PartTag.RECONCILIATION, reconciling.lead(stint, sagas))
+                .with(
+                        PartTag.WEBHOOKS,
+                        new EventsDuty(
+                                site,
+                                stint,
+                                state.part(DeliveryPositions.class),
+                                state.ownership(),
+                                config.seal(),
+                                receivers,
+                                EventViews::forWebhook));
+    }
+
+    @Override
+    public OldWork finishOldWork(Leader leader) {
+        return isLedger()
+                ? OldWork.NONE
+                : new InheritedOutbox(
+                        site, leader, state.part(Orchestrator.class).outbox());
+    }
+
+    private record BackOffice(RunDriver runs, Verifier verifier) implements LedgerDuties {
+        @Override
+        public Reply verify(Query.Verify asked) {
+            return verifier.ask(asked.id(), asked.earlier());
+        }
+
+        @Override
+        public void tick() {
+            runs.tick();
+        }
+
+        @Override
+        public void end() {
+            runs.end();
+            verifier.end();
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package pay.tessaly.node;
+
+import java.util.List;
+import pay.tessaly.backoffice.events.DeliveryPositions;
+import pay.tessaly.backoffice.reconcile.ReconciliationPart;
+import pay.tessaly.backoffice.search.StoredRuns;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.engine.split.SplitState;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.journal.Balances;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.reconcile.CheckoutBooks;
+import pay.tessaly.money.reconcile.PayoutBooks;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.Ownership;
+
+/** The parts of each kind of shard. {@link ShardDuties} lists what their leader does for them. */
+public final class ShardStates {
+    private ShardStates() {}
+
+    /** The empty state of a checkout or ledger shard. It needs no running node. */
+    public static ShardState create(Placement placement, Shard shard, ShardHistory history) {
+        int ledgerShards = placement.shards(ShardKinds.LEDGER).size();
+        if (shard.kind().equals(ShardKinds.LEDGER)) {
+            return ofLedger(shard, history, ledgerShards);
+        }
+        Split origin = placement.splits().thatMade(shard.id());
+        return ofCheckouts(
+                shard, history, ledgerShards, origin == null ? new Ownership() : new Ownership(origin.slice()));
+    }
+
+    private static ShardState ofCheckouts(Shard shard, ShardHistory history, int ledgerShards, Ownership ownership) {
+        Effects effects = new Effects();
+        Orchestrator orchestrator = new Orchestrator(history, ledgerShards, ownership, shard.index());
+        List<Part> parts = List.of(
+                orchestrator,
+                new ReconciliationPart(
+                        new Reconciliation(shard.id(), history, new CheckoutBooks(orchestrator, () -> effects))),
+                new DeliveryPositions(),
+                new StoredRuns(history));
+        return new ShardState(SplitState.addTo(parts, history, orchestrator), ownership, effects);
+    }
+
+    private static ShardState ofLedger(Shard shard, ShardHistory history, int ledgerShards) {
+        Ledger ledger = new Ledger(history, Balances.IN_MEMORY / ledgerShards);
+        List<Part> parts = List.of(
+                ledger,
+                new ReconciliationPart(new Reconciliation(shard.id(), history, new PayoutBooks(ledger))),
+                new DeliveryPositions());
+        return new ShardState(parts, Ownership.WHOLE, new Effects());
+    }
+}
