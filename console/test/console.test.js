@@ -7,6 +7,7 @@ import { backOfficeTests, plantBreaks } from "./back-office.js";
 import { MARKUP, agree, api, base, key, open, page, press, see, sell, signIn, visit } from "./browser.js";
 import { exactlyOnceTests } from "./exactly-once.js";
 import { failureTests } from "./failures.js";
+import { assertCountsAreUnknown, healthTests } from "./health.js";
 import { sumTests } from "./sums.js";
 import { trueWordsTests } from "./true-words.js";
 
@@ -25,6 +26,8 @@ test("one error at a quiet gateway is no alarm", async () => {
   await see("A stray call failed");
   assert.equal(await page.getByText(/degraded/i).count(), 0);
 });
+
+healthTests();
 
 test("take a payment, refund some of it and pay the seller out", async () => {
   await plantBreaks();
@@ -199,6 +202,7 @@ test("the map stays when two of three nodes are dead, and when the third falls s
   await open("Cluster");
   await see("The directory isn't answering");
   await page.getByRole("link", { name: "n2: down" }).waitFor();
+  await assertCountsAreUnknown();
   await page.route("**/v1/cluster", (route) => route.abort());
   await visit("cluster?node=n1");
   await see("This is the map of");

@@ -17,6 +17,56 @@ export function trueWordsTests() {
     await page.getByRole("row", { name: /dropper.*None$/ }).waitFor();
   });
 
+  test("a hold's release leaves out what was captured and then refunded", async () => {
+    const legs = [2599, 1000].map((amount) => ({ seller: `half-${amount}`, amount }));
+    await sell("half", { payment_method: "tok_decline_second_capture", legs });
+    await visit("checkouts/half");
+    await see("Release of the hold");
+    const story = await page.locator(".timeline").innerText();
+    const cents = (/** @type {string} */ what) =>
+      Number(new RegExp(`${what} of \\$([\\d.]+)`).exec(story)?.[1]?.replace(".", ""));
+    assert.equal(cents("Release of the hold") + cents("Refund of the capture"), 3599);
+  });
+
+  test("a canceled run lists those whom it never reached, and the next run's dialog says what it was", async () => {
+    const sellers = Array.from({ length: 30 }, (_, number) => `left-${number}`);
+    const legs = [...sellers.map((seller) => ({ seller, amount: 1000 })), { seller: "small", amount: 500 }];
+    await sell("left-out", { currency: "SEK", legs });
+    await api("POST", "/v1/intake/payouts/pause");
+    const { history } = await api("GET", "/v1/session");
+    const id = `console-${history}-${(await api("GET", "/v1/payout-runs")).runs.length + 1}`;
+    await api("PUT", `/v1/payout-runs/${id}`, { currency: "SEK", minimum: 500 });
+    await until(`/v1/payout-runs/${id}`, (run) => run.accounts > 0);
+    await api("POST", `/v1/payout-runs/${id}/cancel`);
+    await until(`/v1/payout-runs/${id}`, (run) => run.status === "canceled");
+    await api("POST", "/v1/intake/payouts/resume");
+    const listed = [];
+    for (let unpaid = { more: true, next: "", unpaid: [{ seller: "" }] }; unpaid.more;) {
+      unpaid = await api("GET", `/v1/payout-runs/${id}/unpaid?limit=4${unpaid.next && `&after=${unpaid.next}`}`);
+      listed.push(...unpaid.unpaid.map(({ seller }) => seller));
+    }
+    assert.deepEqual(listed.sort(), sellers.sort());
+    await visit(`payouts/${id}`);
+    await see(/Never reached \d+ of \d+ accounts/);
+    await page
+      .getByRole("row", { name: /SEK\s10\.00 Canceled left-/ })
+      .nth(24)
+      .waitFor();
+
+    await visit("payouts");
+    for (const currency of ["SEK", "DKK"]) {
+      await press("Start a run");
+      await page.getByLabel("Currency").fill(currency);
+      await Promise.all([page.waitForResponse(/payout-runs\?limit=100/), press("See the total")]);
+      await (currency === "SEK"
+        ? see(/An earlier run for SEK.* was canceled, having paid SEK\s0\.00/)
+        : page.waitForResponse(/limit=20/));
+      assert.equal(await page.getByText("An earlier run").count(), currency === "SEK" ? 1 : 0);
+      assert.equal(await page.getByRole("checkbox").count(), 0);
+      await press("Close");
+    }
+  });
+
   test("a payout shows how much of it came back", async () => {
     await sell("bounced");
     await api("PUT", "/v1/sellers/bounced/payouts/p?wait=60", { currency: "USD", amount: 1000 });

@@ -27,6 +27,7 @@ import { CHANGED, toasts } from "./toasts.js";
 /** @typedef {{name: IconName, everyMs: number, show: (place: Place) => Promise<Child[]>}} Page */
 
 const PULSE_MS = 2000;
+const STALE_MS = 5000;
 const MAX_HOVER_DELAYS = 4;
 
 await requireSession();
@@ -71,6 +72,12 @@ function locate() {
   return { page: pages.find((each) => each.name === (name || pages[0]?.name)), id, query: new URLSearchParams(query) };
 }
 
+/** @param {unknown} failure */
+function showTrouble(failure) {
+  const title = content.hasChildNodes() ? "This page is out of date" : "This page can't be shown";
+  patch(trouble, h("div", {}, h("div.stale", {}, notice("bad", title, sentence(failure)))));
+}
+
 async function refresh() {
   const mine = ++turn;
   const { page, id, query } = locate();
@@ -78,6 +85,11 @@ async function refresh() {
   if (document.hidden) {
     return;
   }
+  // A node that hangs would otherwise leave the page looking fresh until the request times out.
+  const watch = setTimeout(
+    () => mine === turn && content.hasChildNodes() && showTrouble("the node that serves this page is slow to answer"),
+    STALE_MS,
+  );
   try {
     const shown = await page?.show({ id: decodeURIComponent(id), query });
     if (mine === turn) {
@@ -88,10 +100,10 @@ async function refresh() {
     if (failure instanceof Problem && failure.status === 401) {
       signOut();
     } else if (mine === turn) {
-      const title = content.hasChildNodes() ? "This page is out of date" : "This page can't be shown";
-      patch(trouble, h("div", {}, notice("bad", title, sentence(failure))));
+      showTrouble(failure);
     }
   }
+  clearTimeout(watch);
   if (mine === turn) {
     content.toggleAttribute("data-loading", false);
     timer = setTimeout(() => tick(), page?.everyMs ?? PULSE_MS);

@@ -29,7 +29,7 @@
  * @property {string} at
  * @property {"balanced" | "unbalanced" | "unknown"} books
  * @property {string[]} paused
- * @property {{nodes: number, silent_nodes: string[], shards: number, leaderless_shards: number, replicas_behind: number}} cluster
+ * @property {{nodes: number, silent_nodes: string[], impaired_nodes: number, failing_checks: string[], shards: number, leaderless_shards: number, replicas_behind: number}} cluster
  * @property {{open: number, accepted_per_s: number, finished_per_s: Record<string, number>}} checkouts
  * @property {{per_s: number, refused_per_s: number, submit_ms?: Latency, read_ms?: Latency, refusals: Refusal[]}} requests
  * @property {{health: string, open_calls: number, calls_per_s: number, failed_per_s: number, latency_ms?: Latency}} gateway
@@ -110,9 +110,11 @@
 /** @typedef {{debits: Amount, credits: Amount}} Sides */
 /** @typedef {Sides & {currency: string, accounts: (Sides & {account: string, balance: Amount})[]}} TrialBalance */
 
+/** @typedef {{cause: string, gateway?: number, currency?: string, amount?: Amount}} Objection */
+
 /**
  * @typedef {object} Reconciliation
- * @property {boolean} totals_match
+ * @property {Objection[]} objections
  * @property {number} open_breaks
  * @property {number} matched
  * @property {number} in_flight
@@ -142,9 +144,9 @@
  * @property {{currency: string, amount: number}[]} surplus
  */
 
-/** @typedef {{type: string, gateway_operation: string, checkout?: string, seller?: string, refund?: string, payout?: string, currency: string, amount: number, booked_at: string}} LateFact */
+/** @typedef {{type: string, gateway_operation: string, parent?: string, checkout?: string, seller?: string, refund?: string, payout?: string, currency: string, amount: number, booked_at: string}} LateFact */
 
-/** @typedef {{name: string, address: string, zone: string, roles: string[], cores: number, state: string, alive: boolean}} Member */
+/** @typedef {{name: string, address: string, zone: string, roles: string[], cores: number, state: string, alive: boolean, impaired: boolean, failing_checks: {check: string, detail: string}[]}} Member */
 /** @typedef {{id: number, kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */
 /** @typedef {{from_directory: boolean, nodes: Member[], shards: Shard[]}} Cluster */
 /** @typedef {{traffic_per_s: number, weather: string, nodes: string[], stopped_nodes: string[]}} Sandbox */

@@ -127,5 +127,5 @@ export const breakTable = (breaks) =>
       ["Ledger", (each) => amount(each.ledger), "number"],
       ["", action, "number"],
     ],
-    empty("No breaks", "Nothing in the settlement feed waits for a decision."),
+    empty("No breaks", "Nothing that has been read from the settlement feed waits for a decision."),
   );

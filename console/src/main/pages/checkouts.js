@@ -45,8 +45,10 @@ const total = (checkout) => sum(totalOf(checkout), checkout.currency);
 /** @param {Checkout} checkout */
 const took = ({ created_at, finished_at = created_at }) => duration(Date.parse(finished_at) - Date.parse(created_at));
 
+const unknown = () => empty("Unknown", "The shards that answered have none.");
+
 /** @param {CheckoutList} list */
-const recentTable = ({ checkouts }) =>
+const recentTable = ({ checkouts, silent_shards }) =>
   table(
     checkouts,
     [
@@ -58,14 +60,16 @@ const recentTable = ({ checkouts }) =>
       ["Took", took, "number"],
       ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
     ],
-    empty(
-      "No checkout has finished lately",
-      "A shard's leader remembers its last few. Older ones can be found by their id or shopper.",
-    ),
+    silent_shards > 0
+      ? unknown()
+      : empty(
+          "No checkout has finished lately",
+          "A shard's leader remembers its last few. Older ones can be found by their id or shopper.",
+        ),
   );
 
 /** @type {(list: CheckoutList, forS: string) => Element} */
-const stuckTable = ({ checkouts }, forS) =>
+const stuckTable = ({ checkouts, silent_shards }, forS) =>
   table(
     checkouts,
     [
@@ -76,7 +80,9 @@ const stuckTable = ({ checkouts }, forS) =>
       ["Open calls", (each) => count(each.waiting?.open_calls ?? 0), "number"],
       ["Waiting for", (each) => duration(each.waiting?.for_ms ?? 0), "number"],
     ],
-    empty("No checkout is stuck", `No checkout has been waiting for more than ${duration(Number(forS) * 1000)}.`),
+    silent_shards > 0
+      ? unknown()
+      : empty("No checkout is stuck", `No checkout has been waiting for more than ${duration(Number(forS) * 1000)}.`),
   );
 
 /** @type {(list: TransferList, query: URLSearchParams) => Element} */
@@ -95,7 +101,7 @@ const transferSection = ({ transfers, total, silent_shards, next }, query) =>
         ["Why", (each) => CAUSES[each.waiting.cause], "wide"],
         ["Waiting for", (each) => duration(each.waiting.for_ms), "number"],
       ],
-      empty("No refund or payout is stuck", "None has been waiting for this long."),
+      silent_shards > 0 ? unknown() : empty("No refund or payout is stuck", "None has been waiting for this long."),
     ),
     pager({ next }, query, "", "transfers_after"),
   );

@@ -10,6 +10,7 @@ import { badge, code, figure, heading, notice, quiet, section, table } from "../
 
 const MAX_NAMED_SPOTS = 36;
 const MAX_ROWS = 30;
+const MAX_NOTICES = 5;
 
 /** @type {Tone[]} */
 const WORST_FIRST = ["bad", "warn", "busy", "plain", "good"];
@@ -29,10 +30,13 @@ function shardsByNode(shards) {
 }
 
 /** @type {(node: Member, hosted: Shard[]) => Spot} */
-function nodeSpot({ name, alive, state }, hosted) {
+export function nodeSpot({ name, alive, state, impaired, failing_checks }, hosted) {
   const spot = { name, label: name, href: nodeHref(name) };
   if (!alive) {
     return { ...spot, state: "down", tone: "bad" };
+  }
+  if (impaired || failing_checks.length > 0) {
+    return { ...spot, state: impaired ? "impaired" : "failing_a_check", tone: "warn" };
   }
   if (hosted.some((shard) => shard.replica_states[shard.replicas.indexOf(name)] !== "current")) {
     return { ...spot, state: "catching_up", tone: "warn" };
@@ -136,6 +140,13 @@ function tally(label, spots, tone, note) {
   return figure(label, count(found), note, found ? tone : "plain");
 }
 
+/** @param {Member[]} nodes */
+const failingChecks = (nodes) =>
+  nodes
+    .flatMap(({ name, failing_checks }) => failing_checks.map((failure) => ({ name, ...failure })))
+    .slice(0, MAX_NOTICES)
+    .map(({ name, check, detail }) => notice("warn", `Node ${name} fails the check ${check}`, sentence(detail)));
+
 /** @type {{cluster: Cluster, at: string} | undefined} */
 let lastKnown;
 
@@ -154,7 +165,7 @@ async function readCluster() {
     }
     return {
       ...lastKnown.cluster,
-      caveat: notice("bad", `This is the map of ${time(lastKnown.at)} UTC`, sentence(failure)),
+      caveat: h("div.stale", {}, notice("bad", `This is the map of ${time(lastKnown.at)} UTC`, sentence(failure))),
     };
   }
 }
@@ -175,7 +186,7 @@ export async function clusterPage({ query }) {
   const key = h("div.key", {}, [
     h("span.good", {}, "Serving"),
     h("span.busy", {}, "Moving or draining"),
-    h("span.warn", {}, "Catching up or short of a replica"),
+    h("span.warn", {}, "Impaired, catching up or short of a replica"),
     h("span.bad", {}, "Down or leaderless"),
   ]);
   return [
@@ -184,7 +195,7 @@ export async function clusterPage({ query }) {
       picked ? `Showing ${picked}.` : "Choose a node to see its shards, or a shard to see its nodes.",
       picked && h("a.button", { href: "#/cluster" }, "Show all"),
     ),
-    h("div", {}, caveat),
+    h("div", {}, caveat, failingChecks(pickedNodes)),
     h(
       "div.figures",
       {},

@@ -12,22 +12,26 @@ const NAMES_SHOWN = 5;
 /** Counting the stuck goes through every open call, so it is done less often than the rest, and never waited for. */
 const STUCK_EVERY_MS = 4000;
 
-const stuck = { checkouts: 0, transfers: 0, askedAtMs: -Infinity };
+const UNCOUNTED = { total: 0, isWhole: false };
+const stuck = { checkouts: UNCOUNTED, transfers: UNCOUNTED, askedAtMs: -Infinity };
 
 function countStuck() {
   if (performance.now() - stuck.askedAtMs > STUCK_EVERY_MS) {
     stuck.askedAtMs = performance.now();
     for (const kind of /** @type {const} */ (["checkouts", "transfers"])) {
       get(`/v1/stuck-${kind}?limit=1`).then(
-        (list) => (stuck[kind] = /** @type {{total: number}} */ (list).total),
-        () => {},
+        (list) => {
+          const { total, silent_shards } = /** @type {{total: number, silent_shards: number}} */ (list);
+          stuck[kind] = { total, isWhole: silent_shards === 0 };
+        },
+        () => (stuck[kind] = UNCOUNTED),
       );
     }
   }
 }
 
 function stuckNotice() {
-  const { checkouts, transfers } = stuck;
+  const [checkouts, transfers] = [stuck.checkouts.total, stuck.transfers.total];
   const counts = [
     checkouts > 0 && plural(checkouts, "checkout"),
     transfers > 0 && (transfers === 1 ? "1 refund or payout" : `${count(transfers)} refunds or payouts`),
@@ -77,6 +81,13 @@ export function warnings({ books, cluster, gateway, paused, unknown_outcomes }) 
       ),
     silent.length > 0 &&
       notice("warn", `${plural(silent.length, "node")} didn't answer`, `These figures leave out ${names}.`, map()),
+    (cluster.impaired_nodes > 0 || cluster.failing_checks.length > 0) &&
+      notice(
+        "warn",
+        cluster.impaired_nodes > 0 ? `Impaired: ${plural(cluster.impaired_nodes, "node")}` : "A health check fails",
+        cluster.failing_checks.length > 0 && `The checks that fail: ${cluster.failing_checks.join(", ")}.`,
+        map(),
+      ),
     (gateway.health === "degraded" || gateway.health === "down") &&
       notice(
         toneOf(gateway.health),
@@ -88,9 +99,18 @@ export function warnings({ books, cluster, gateway, paused, unknown_outcomes }) 
   ];
 }
 
+/** A count that may lack some shards. @type {(value: number, isWhole: boolean) => string} */
+const atLeast = (value, isWhole) => (isWhole ? count(value) : value ? `${count(value)} or more` : "Unknown");
+
+/** Only a shard's leader counts its work. @param {Overview} overview */
+const isAllLed = ({ cluster }) => cluster.leaderless_shards === 0;
+
 /** @param {Overview} now */
-function figures({ books, checkouts, cluster, gateway, outbox, unknown_outcomes: unknown }) {
-  const answering = cluster.nodes - cluster.silent_nodes.length;
+function figures(now) {
+  const { books, checkouts, cluster, gateway, outbox, unknown_outcomes: unknown } = now;
+  const serving = cluster.nodes - cluster.silent_nodes.length - cluster.impaired_nodes;
+  const isWhole = isAllLed(now);
+  const unled = "A shard has no leader";
   const bookNotes = {
     balanced: "Debits equal credits",
     unbalanced: "Debits and credits differ",
@@ -103,29 +123,29 @@ function figures({ books, checkouts, cluster, gateway, outbox, unknown_outcomes:
     figure("Card gateway", words(gateway.health), gatewayNote(gateway), toneOf(gateway.health)),
     figure(
       "Open checkouts",
-      count(checkouts.open),
-      `${count(stuck.checkouts)} stuck`,
-      stuck.checkouts ? "warn" : "plain",
+      atLeast(checkouts.open, isWhole),
+      `Stuck: ${atLeast(stuck.checkouts.total, isWhole && stuck.checkouts.isWhole).toLowerCase()}`,
+      stuck.checkouts.total || !isWhole ? "warn" : "plain",
     ),
     figure(
       "Unknown outcomes",
-      count(unknown.count),
-      unknown.count ? `Oldest for ${duration(unknown.oldest_ms)}` : "None to resolve",
-      unknown.count ? "warn" : "plain",
+      atLeast(unknown.count, isWhole),
+      unknown.count ? `Oldest for ${duration(unknown.oldest_ms)}` : isWhole ? "None to resolve" : unled,
+      unknown.count || !isWhole ? "warn" : "plain",
     ),
     figure(
       "Outbox lag",
-      duration(outbox.lag_ms),
-      `${count(outbox.entries)} to post`,
-      outbox.lag_ms > SLOW_OUTBOX_MS ? "warn" : "plain",
+      isWhole || outbox.entries ? duration(outbox.lag_ms) : "Unknown",
+      isWhole || outbox.entries ? `${atLeast(outbox.entries, isWhole)} to post` : unled,
+      outbox.lag_ms > SLOW_OUTBOX_MS || !isWhole ? "warn" : "plain",
     ),
     figure(
       "Nodes",
-      `${count(answering)} of ${count(cluster.nodes)}`,
+      `${count(serving)} of ${count(cluster.nodes)}`,
       cluster.replicas_behind
         ? `${plural(cluster.replicas_behind, "replica")} behind`
         : plural(cluster.shards, "shard"),
-      answering < cluster.nodes ? "warn" : "plain",
+      serving < cluster.nodes || cluster.failing_checks.length > 0 ? "warn" : "plain",
     ),
   );
 }
@@ -146,8 +166,12 @@ export const checkoutChart = () =>
 
 export const backlogChart = () =>
   chart("Work under way", count, [
-    { name: "Open checkouts", tone: "busy", value: (each) => each.checkouts.open },
-    { name: "Unknown outcomes", tone: "warn", value: (each) => each.unknown_outcomes.count },
+    { name: "Open checkouts", tone: "busy", value: (each) => (isAllLed(each) ? each.checkouts.open : undefined) },
+    {
+      name: "Unknown outcomes",
+      tone: "warn",
+      value: (each) => (isAllLed(each) ? each.unknown_outcomes.count : undefined),
+    },
   ]);
 
 export const requestChart = () =>
@@ -181,7 +205,8 @@ export async function overviewPage() {
   countStuck();
   const now = await takePulse();
   const { refusals } = now.requests;
-  const idle = session.sandbox && now.checkouts.accepted_per_s + now.checkouts.open + refusals.length === 0;
+  const idle =
+    session.sandbox && isAllLed(now) && now.checkouts.accepted_per_s + now.checkouts.open + refusals.length === 0;
   return [
     heading(
       "Overview",

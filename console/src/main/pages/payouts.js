@@ -5,7 +5,7 @@ import { h } from "../dom.js";
 import { count, duration, plural, time } from "../format.js";
 import { holdButton, holdNotices, readHolds } from "../holds.js";
 import { badge, button, code, empty, heading, notice, pager, quiet, section, sum, table } from "../parts.js";
-import { readPaused, whyWaiting } from "./run.js";
+import { readPaused, unreached, whyWaiting } from "./run.js";
 
 /** A list leaves out the progress of an open run. @type {(run: Run) => Promise<Run>} */
 const withProgress = async (run) => (run.paid ? run : get(url`/v1/payout-runs/${run.id}`));
@@ -26,7 +26,7 @@ const runTable = (runs, paused) =>
         (run) =>
           [
             h("a.id", { href: url`#/payouts/${run.id}` }, run.id),
-            whyWaiting(run, paused).map((reason) => h("div.quiet", {}, reason)),
+            [unreached(run), ...whyWaiting(run, paused)].filter(Boolean).map((reason) => h("div.quiet", {}, reason)),
           ].flat(),
         "wide",
       ],

@@ -1,19 +1,33 @@
-/** @import { Break, Paged, Place, Reconciliation } from "../types.js" */
+/** @import { Break, Objection, Paged, Place, Reconciliation, Tone } from "../types.js" */
 import { get, search } from "../api.js";
 import { h } from "../dom.js";
-import { capital, count, duration, money } from "../format.js";
+import { capital, count, duration, money, words } from "../format.js";
 import { figure, heading, notice, pager, quiet, section, table, tabs } from "../parts.js";
 import { breakTable } from "./breaks.js";
 
-/** A break's entry makes the totals agree, so that says little while one is open. @param {Reconciliation} status */
-function verdict({ totals_match, open_breaks }) {
-  if (!totals_match) {
-    return figure("Totals", "Differ", "The gateway's and the ledger's", "bad");
-  }
-  return open_breaks
-    ? figure("Totals", "Not reconciled", "They agree only with suspense", "warn")
+/** @type {Record<string, [value: string, note: string, tone: Tone]>} */
+const VERDICTS = {
+  totals_differ: ["Differ", "The gateway's and the ledger's", "bad"],
+  overdrawn: ["Not reconciled", "A gateway is overdrawn", "bad"],
+  open_breaks: ["Not reconciled", "They agree only with suspense", "warn"],
+  feed_unreadable: ["Unknown", "The feed can't be read", "warn"],
+  behind: ["Unknown", "It hasn't reached the present", "warn"],
+};
+
+/** The node gives the worst objection first. @param {Reconciliation} status */
+const verdict = ({ objections: [worst] }) =>
+  worst
+    ? figure("Totals", ...(VERDICTS[worst.cause] ?? ["Not reconciled", words(worst.cause), "warn"]))
     : figure("Totals", "Match", "The gateway's and the ledger's", "good");
-}
+
+/** @param {Objection} objection */
+const overdraft = ({ cause, gateway, amount = 0, currency = "" }) =>
+  cause === "overdrawn" &&
+  notice(
+    "bad",
+    `Gateway ${gateway} is overdrawn by ${money(amount, currency)}`,
+    "It has paid out more than it took in. Fund it from the bank.",
+  );
 
 /** @param {Reconciliation} status */
 const figures = ({ open_breaks, matched, in_flight, lag_ms }) => [
@@ -38,6 +52,7 @@ export async function reconciliationPage({ query }) {
     h(
       "div",
       {},
+      status.objections.map(overdraft),
       status.feeds.map(
         ({ problem }) => problem && notice("warn", "The settlement feed can't be read", capital(problem)),
       ),

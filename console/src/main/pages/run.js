@@ -13,6 +13,7 @@ import { badge, button, figure, heading, notice, pager, quiet, section, sellerLi
 const REASONS = {
   declined: "The gateway declined the payout. The amount is payable again.",
   held: "The seller's payouts were held.",
+  canceled: "The run was canceled before it reached this seller. This is their balance now.",
   id_taken: "The seller already had a payout with this run's id.",
 };
 
@@ -31,6 +32,12 @@ export function whyWaiting({ status, finished_at, on_hold, pending, currency, ac
   const working = hasMore ? `Has examined ${count(examined)} of ${plural(accounts, "account")}` : "Is adding up";
   return finished_at ? [] : reasons.length ? reasons : [working];
 }
+
+/** Empty unless a cancel cut the run short. @param {Run} run */
+export const unreached = ({ status, accounts = 0, examined = 0 }) =>
+  status.startsWith("cancel") && examined < accounts
+    ? `Never reached ${count(accounts - examined)} of ${plural(accounts, "account")}`
+    : "";
 
 /** @param {Run} run */
 const cancel = ({ id }) =>
@@ -67,6 +74,12 @@ export async function runPage({ id, query }) {
       "div",
       {},
       whyWaiting(run, paused).map((reason) => notice("busy", reason)),
+      unreached(run) &&
+        notice(
+          "warn",
+          unreached(run),
+          "Those that are still owed more than the minimum are listed below. A new run pays them.",
+        ),
       run.on_hold && holdNotices(holds),
     ),
     h(
@@ -88,7 +101,17 @@ export async function runPage({ id, query }) {
           ["Seller", (each) => sellerLink(each.seller, currency)],
           ["Why", (each) => REASONS[each.reason], "wide"],
         ],
-        h("p", {}, quiet(query.has("after") ? "There are no more." : "No seller is listed as declined or held.")),
+        h(
+          "p",
+          {},
+          quiet(
+            page.more
+              ? "None among these. The next page goes on."
+              : query.has("after")
+                ? "There are no more."
+                : "No seller is listed.",
+          ),
+        ),
       ),
       pager(page, query),
     ),

@@ -12,6 +12,7 @@ import { money, plural, words } from "../format.js";
 import { badge, button, heading, notice, quiet } from "../parts.js";
 import { takePulse } from "../pulse.js";
 import { perform } from "../toasts.js";
+import { nodeSpot } from "./cluster.js";
 import { backlogChart, checkoutChart, requestChart, warnings } from "./overview.js";
 
 const RATES = [0, 10, 50, 200];
@@ -104,16 +105,9 @@ const panel = (title, lead, ...controls) =>
 /** @type {(name: string, sandbox: Sandbox, cluster: Cluster | undefined) => Element} */
 function nodeRow(name, { stopped_nodes }, cluster) {
   const stopped = stopped_nodes.includes(name);
-  const states = cluster?.shards.flatMap((shard) =>
-    shard.replica_states.filter((_, slot) => shard.replicas[slot] === name),
-  );
-  const state = stopped
-    ? "down"
-    : !states
-      ? "running"
-      : states.every((each) => each === "current")
-        ? "serving"
-        : "catching_up";
+  const member = cluster?.nodes.find((node) => node.name === name);
+  const hosted = cluster?.shards.filter((shard) => shard.replicas.includes(name)) ?? [];
+  const spot = member && nodeSpot(member, hosted);
   const led = cluster?.shards.filter((shard) => shard.leader === name).length;
   const control = stopped
     ? button("Restart", change({ restart: name }, `${name} is starting.`), "primary")
@@ -122,7 +116,7 @@ function nodeRow(name, { stopped_nodes }, cluster) {
     "div.node",
     { "data-node": name },
     h("strong", {}, name),
-    badge(state),
+    stopped ? badge("down") : spot ? badge(spot.state, spot.tone) : badge("running"),
     quiet(!stopped && led !== undefined && `Leads ${plural(led, "shard")}`),
     name === session.node ? quiet("This page") : control,
   );

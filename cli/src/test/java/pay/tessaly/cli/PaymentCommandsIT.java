@@ -93,6 +93,9 @@ class PaymentCommandsIT {
                             .anyMatch(line -> line.contains("gateway_pending") && line.contains(":c:stuck:s-9:1")));
             String capture = tpay(0, "stuck list --for 0").replaceAll("(?s).*\\s(\\S+:c:stuck:s-9:1).*", "$1");
 
+            assertThat(tpay(0, "stuck list --for 3600"))
+                    .containsPattern("No payment has waited for 3600 s or more. Waiting for less: [1-9]");
+            assertThat(tpay(0, "checkout stuck --for 3600")).contains("No checkout has waited for 3600 s", "--for 0");
             assertThat(tpay(1, "stuck settle " + capture + " --failed")).contains("only it can decide");
             assertThat(tpay(1, "stuck settle " + capture + " --succeeded op_typo"))
                     .contains("unknown at the gateway");

@@ -62,6 +62,14 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                                 .map(Member::name)
                                 .filter(name -> !present.contains(name))
                                 .toList())
+                .writeNumberProperty("impaired_nodes", readings.total(Metric.NODE_IMPAIRED))
+                .writePOJOProperty(
+                        "failing_checks",
+                        readings.series(Metric.HEALTH_CHECK_FAILING).entrySet().stream()
+                                .filter(each -> each.getValue()[0] > 0)
+                                .map(each -> each.getKey().getFirst())
+                                .sorted()
+                                .toList())
                 .writeNumberProperty("shards", placement.shards().size())
                 .writeNumberProperty("leaderless_shards", readings.total(Metric.LEADERLESS_SHARDS))
                 .writeNumberProperty(

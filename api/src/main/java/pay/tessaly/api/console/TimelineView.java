@@ -16,7 +16,6 @@ import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Order;
-import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
@@ -73,17 +72,25 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         }
         CheckoutSteps steps = checkout.steps();
         Order order = checkout.order();
-        PerLeg legs = checkout.perLeg();
         json.writeArrayPropertyStart("operations");
         operation(json, failed, Kind.AUTHORIZATION, "", order.total(), steps.authorization());
         for (int leg = 0; leg < order.legs().size(); leg++) {
             operation(json, failed, Kind.CAPTURE, checkout.sold(leg), steps.capture(leg));
         }
-        operation(json, failed, Kind.VOID, "", order.total() - (legs == null ? 0 : legs.soldAmount()), steps.voiding());
+        operation(json, failed, Kind.VOID, "", uncaptured(checkout), steps.voiding());
         for (int leg = 0; leg < order.legs().size(); leg++) {
             operation(json, failed, Kind.REVERSAL, checkout.sold(leg), steps.reversal(leg));
         }
         json.writeEndArray();
+    }
+
+    /** What a void releases. A capture has left the hold even if it is then refunded. */
+    private static long uncaptured(Checkout checkout) {
+        return checkout.order().total()
+                - IntStream.range(0, checkout.order().legCount())
+                        .filter(leg -> checkout.steps().capture(leg).hasSucceeded())
+                        .mapToLong(leg -> checkout.sold(leg).split().amount())
+                        .sum();
     }
 
     private void operation(JsonGenerator json, LateFailures failed, Kind kind, Order.Leg leg, Step step) {

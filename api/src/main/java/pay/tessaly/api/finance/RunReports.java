@@ -2,7 +2,6 @@ package pay.tessaly.api.finance;
 
 import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
@@ -10,22 +9,17 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.money.finance.FinanceQuery;
-import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Terms;
-import pay.tessaly.money.finance.Unpaid;
 import pay.tessaly.money.journal.Split;
-import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.statement.LedgerQuery;
 
 /** What a payout run would pay, and whom one didn't. */
 public final class RunReports {
     public static final List<Route> ROUTES = List.of(
             new Route("GET", "/v1/payout-run-preview", Route.Access.READ, RunReports::preview),
-            new Route("GET", "/v1/payout-runs/{id}/unpaid", Route.Access.READ, RunReports::unpaid));
+            new Route("GET", "/v1/payout-runs/{id}/unpaid", Route.Access.READ, UnpaidSellers::list));
 
     private RunReports() {}
 
@@ -62,48 +56,6 @@ public final class RunReports {
             } else {
                 done.run();
             }
-        });
-    }
-
-    private static void unpaid(Exchange exchange) {
-        String run = exchange.id(3, "id");
-        long[] place = Cursor.ofPage(exchange, 2).positions();
-        if (place[0] < 0
-                || place[0] >= exchange.placement().shards(ShardKinds.LEDGER).size()) {
-            throw Problem.invalid("after", "is not a cursor of this list");
-        }
-        exchange.requireLevel(FeatureLevel.V0_3);
-        Ledgers.askHome(
-                exchange,
-                Subject.RUN.of(run),
-                _ -> unpaidFrom((int) place[0], place[1], exchange, run, new ArrayList<>()));
-    }
-
-    /** Goes through the ledger shards in order, until the page is full. */
-    private static void unpaidFrom(int shard, long position, Exchange exchange, String run, List<Unpaid> found) {
-        List<Shard> shards = exchange.placement().shards(ShardKinds.LEDGER);
-        int room = Ledgers.limit(exchange) - found.size();
-        if (room == 0 || shard == shards.size()) {
-            exchange.json(200, json -> {
-                Json.objects(
-                        json,
-                        "unpaid",
-                        found,
-                        each -> json.writeStringProperty("seller", each.seller())
-                                .writeStringProperty("reason", Json.name(each.fate()))
-                                .writeNumberProperty("amount", each.amount()));
-                Ledgers.next(
-                        shard == shards.size()
-                                ? ""
-                                : new Cursor(0, new long[] {shard, position}).text(exchange.placement()),
-                        json);
-            });
-            return;
-        }
-        Ledgers.ask(exchange, shards.get(shard), new FinanceQuery(Subject.UNPAID, "", run, position, room), page -> {
-            found.addAll(page.list(Unpaid::read));
-            long next = page.number();
-            unpaidFrom(next == Trail.NONE ? shard + 1 : shard, next, exchange, run, found);
         });
     }
 }

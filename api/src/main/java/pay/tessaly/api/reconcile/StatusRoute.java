@@ -18,12 +18,15 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.reconcile.Position;
 import pay.tessaly.money.reconcile.Sums;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Both sides' totals, summed over the shards. */
 public final class StatusRoute {
@@ -59,7 +62,11 @@ public final class StatusRoute {
     private static void answer(
             Exchange exchange, List<ShardStatus> shards, Map<String, Totals> accounts, boolean atRest) {
         Map<Integer, Position> positions = new TreeMap<>();
-        Runnable respond = () -> exchange.json(200, json -> show(shards, accounts, atRest, positions, json));
+        Runnable respond = () -> {
+            var status = (ObjectNode)
+                    Json.MAPPER.readTree(Json.object(json -> show(shards, accounts, atRest, positions, json)));
+            exchange.respond(new Response(200, Headers.JSON, Json.MAPPER.writeValueAsBytes(Assessment.addTo(status))));
+        };
         if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
             respond.run();
             return;

@@ -214,6 +214,8 @@ schemas:
     properties:
       nodes: {type: integer}
       silent_nodes: {type: array, items: {type: string}}
+      impaired_nodes: {$ref: Count}
+      failing_checks: {type: array, items: {type: string}, description: The health checks that some node fails.}
       shards: {type: integer}
       leaderless_shards: {$ref: Count}
       replicas_behind: {$ref: Count}

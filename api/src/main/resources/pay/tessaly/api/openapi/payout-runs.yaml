@@ -16,8 +16,8 @@ calls:
     answers: {200: PayoutRun, 202: PayoutRun}
   GET /v1/payout-runs/{id}/unpaid:
     operationId: listUnpaidSellers
-    summary: The sellers whom a run skipped, or whose payout was declined
-    description: The last page may be empty.
+    summary: The sellers whom a run skipped or never reached, or whose payout was declined
+    description: A page may be short or empty though there is more.
     query: [after, limit]
     answers: {200: UnpaidPage}
   GET /v1/payout-run-preview:
@@ -133,7 +133,7 @@ schemas:
     required: [seller, reason, amount]
     properties:
       seller: {$ref: Id}
-      reason: {type: string, enum: [declined, held, id_taken]}
+      reason: {type: string, enum: [declined, held, id_taken, canceled], description: "`canceled` is for a seller whom a canceled run never reached, and whose balance is above its minimum now. The amount is that balance."}
       amount: {$ref: Total}
   UnpaidPage:
     type: object

@@ -32,8 +32,10 @@ calls:
 schemas:
   Reconciliation:
     type: object
-    required: [totals_match, open_breaks, matched, in_flight, at_rest, currencies, feeds]
+    required: [reconciled, objections, totals_match, open_breaks, matched, in_flight, at_rest, currencies, feeds]
     properties:
+      reconciled: {type: boolean, description: Whether there is no objection.}
+      objections: {type: array, items: {$ref: ReconciliationObjection}}
       totals_match: {type: boolean}
       open_breaks: {$ref: Count}
       matched: {$ref: Count}
@@ -42,6 +44,14 @@ schemas:
       lag_ms: {$ref: Count}
       currencies: {type: array, items: {$ref: ReconciledTotals}}
       feeds: {type: array, items: {$ref: SettlementFeed}}
+  ReconciliationObjection:
+    type: object
+    required: [cause]
+    properties:
+      cause: {type: string, examples: [totals_differ, overdrawn, open_breaks, feed_unreadable, behind]}
+      gateway: {type: integer, description: "The one that is overdrawn, counting from 1."}
+      currency: {$ref: Currency}
+      amount: {$ref: Total}
   ReconciledTotals:
     type: object
     required: [currency, gateway, ledger, clearing, suspense]

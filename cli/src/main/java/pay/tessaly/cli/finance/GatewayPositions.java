@@ -9,12 +9,6 @@ import tools.jackson.databind.node.ArrayNode;
 final class GatewayPositions {
     private GatewayPositions() {}
 
-    static boolean areCurrent(JsonNode feeds) {
-        return feeds.valueStream()
-                .allMatch(feed -> feed.path("balances_up_to").asLong(Long.MAX_VALUE)
-                        >= feed.path("position").asLong());
-    }
-
     static JsonNode table(JsonNode feeds) {
         ArrayNode rows = JsonMapper.shared().createArrayNode();
         for (int index = 0; index < feeds.size(); index++) {
@@ -28,16 +22,13 @@ final class GatewayPositions {
         return rows;
     }
 
-    /** Names the negative positions, which a sum over the gateways can hide. It is empty if there are none. */
-    static String overdrawn(JsonNode feeds) {
-        return table(feeds)
+    /** Names the negative positions among these objections. It is empty if there are none. */
+    static String overdrawn(JsonNode objections) {
+        return objections
                 .valueStream()
-                .filter(row -> row.path("holds").asBigInteger().signum() < 0)
-                .map(row -> "gateway %s is overdrawn by %s %s"
-                        .formatted(
-                                row.path("gateway"),
-                                row.path("currency").asString(),
-                                row.path("holds").asBigInteger().negate()))
+                .filter(each -> each.path("cause").asString().equals("overdrawn"))
+                .map(each -> "gateway %s is overdrawn by %s %s"
+                        .formatted(each.path("gateway"), each.path("currency").asString(), each.path("amount")))
                 .collect(Collectors.joining(" and "));
     }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.reconcile.Assessment;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
 import pay.tessaly.cli.settlement.Amounts;
@@ -133,13 +134,12 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         if (fileRows != null) {
             report.set("file", compare(fileRows, remote()));
         }
-        boolean agree = report.path("current").asBoolean()
-                && report.path("totals_match").asBoolean()
-                && report.path("open_breaks").asLong() == 0
-                && report.path("breaks").isEmpty()
-                && report.at("/file/differences").isEmpty();
-        String overdrawn = GatewayPositions.overdrawn(report.path("feeds"));
-        boolean clean = agree && overdrawn.isEmpty();
+        String overdrawn = GatewayPositions.overdrawn(report.path("objections"));
+        boolean agree =
+                report.path("objections").findValuesAsString("cause").stream().allMatch("overdrawn"::equals)
+                        && report.path("breaks").isEmpty()
+                        && report.at("/file/differences").isEmpty();
+        boolean clean = agree && report.path("reconciled").asBoolean();
         if (output.isJson()) {
             output.object(report.put("reconciled", clean).put("overdrawn", !overdrawn.isEmpty()));
         } else {
@@ -157,10 +157,9 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         while (true) {
             long elapsedMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
             ObjectNode status = remote().get("/v1/reconciliation").asObject();
-            boolean current = status.path("lag_ms").asLong(Long.MAX_VALUE) <= elapsedMs
-                    && GatewayPositions.areCurrent(status.path("feeds"));
+            boolean current = Assessment.isCurrent(status, elapsedMs);
             if (current || elapsedMs >= waitSeconds * 1000L) {
-                return status.put("current", current);
+                return Assessment.addTo(status, current).put("current", current);
             }
             Thread.sleep(Remote.POLL);
         }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.remote.NoneStuck;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -42,7 +43,7 @@ public final class StuckCommands extends RemoteCommand {
             @Option(
                             names = "--for",
                             paramLabel = "SECONDS",
-                            defaultValue = "60",
+                            defaultValue = "10",
                             description = "The least wait (default: ${DEFAULT-VALUE}).")
                     int forS)
             throws InterruptedException {
@@ -52,7 +53,11 @@ public final class StuckCommands extends RemoteCommand {
         ArrayNode all = JsonNodeFactory.instance.arrayNode();
         transfers.path("transfers").forEach(all::add);
         checkouts.path("checkouts").forEach(each -> all.add(((ObjectNode) each).put("type", "checkout")));
-        output.list(all, "type", "id", "waiting/cause", "waiting/for_ms", "waiting/references");
+        if (all.isEmpty()) {
+            NoneStuck.tell(remote(), output, "payment", forS, "/v1/stuck-checkouts", "/v1/stuck-transfers");
+        } else {
+            output.list(all, "type", "id", "waiting/cause", "waiting/for_ms", "waiting/references");
+        }
         long left = checkouts.path("total").asLong() + transfers.path("total").asLong() - all.size();
         if (left > 0) {
             System.err.println(left + " more are stuck, and have waited less.");

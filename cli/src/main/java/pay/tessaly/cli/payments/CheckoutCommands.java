@@ -289,7 +289,7 @@ public final class CheckoutCommands extends PaymentCommand {
                             description = "How many to show. Default: ${DEFAULT-VALUE}.")
                     int limit)
             throws InterruptedException {
-        new Timeline(output).printStuck(remote().get("/v1/stuck-checkouts", fields("for_s", forS, "limit", limit)));
+        new Timeline(output).printStuck(remote(), forS, limit);
     }
 
     @Command(description = "Show a checkout's gateway calls, and what it is waiting for.")

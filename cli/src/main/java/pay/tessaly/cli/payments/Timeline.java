@@ -2,7 +2,10 @@ package pay.tessaly.cli.payments;
 
 import static pay.tessaly.cli.remote.Output.OUT;
 
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.remote.NoneStuck;
 import pay.tessaly.cli.remote.Output;
+import pay.tessaly.cli.remote.Remote;
 import tools.jackson.databind.JsonNode;
 
 /** Tells an operator what checkouts are waiting for. */
@@ -36,16 +39,18 @@ record Timeline(Output output) {
     }
 
     /** The notes go to standard error, so that a script gets the list alone and a person still sees them. */
-    void printStuck(JsonNode answer) {
+    void printStuck(Remote remote, int forS, int limit) throws InterruptedException {
+        JsonNode answer = remote.get("/v1/stuck-checkouts", Remote.fields("for_s", forS, "limit", limit));
         JsonNode shown = answer.path("checkouts");
-        output.list(shown, "id", "status", "total", "currency", "waiting/for_ms", "waiting/cause");
-        if (!shown.isEmpty()) {
+        if (shown.isEmpty()) {
+            NoneStuck.tell(remote, output, "checkout", forS, "/v1/stuck-checkouts");
+        } else {
+            output.list(shown, "id", "status", "total", "currency", "waiting/for_ms", "waiting/cause");
             System.err.printf(
                     "%d of %s shown. `tpay checkout timeline ID` tells more.%n", shown.size(), answer.path("total"));
         }
         if (answer.path("silent_shards").asInt() > 0) {
-            System.err.println(
-                    "Shards that didn't answer, whose checkouts are missing here: " + answer.path("silent_shards"));
+            throw new CommandFailure("some shards didn't answer, so the list may lack checkouts");
         }
     }
 }
