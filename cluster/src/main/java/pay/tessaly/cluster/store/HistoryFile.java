@@ -100,6 +100,18 @@ final class HistoryFile {
         return Arrays.copyOf(bytes, bytes.length - in.remaining());
     }
 
+    /** The fewest whole records from a position that reach another, each checked. */
+    byte[] recordsReaching(long from, long reach, long upTo) {
+        byte[] bytes = read(from, (int) (Math.min(upTo, reach + MAX_RECORD_BYTES) - from));
+        Decoder in = new Decoder(bytes);
+        for (long at = from; at < reach; at = from + bytes.length - in.remaining()) {
+            if (in.checked() == null) {
+                throw corrupt(at);
+            }
+        }
+        return Arrays.copyOf(bytes, bytes.length - in.remaining());
+    }
+
     /** Like {@link #records}, for a position that may lie inside a record. */
     Optional<byte[]> recordsIfAny(long from, long upTo, int maxBytes) {
         try {

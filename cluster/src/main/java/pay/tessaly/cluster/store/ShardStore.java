@@ -309,6 +309,19 @@ public final class ShardStore {
                 });
     }
 
+    /**
+     * The records from a position up to the first that reaches another, which lies within the history.
+     *
+     * @param then given null on damage, which is then repaired
+     */
+    public void readRecords(long from, long reach, Consumer<byte @Nullable []> then) {
+        long end = startCopy();
+        jobs.attempt(() -> file().recordsReaching(from, reach, end), then, damage -> {
+            scrubber.report(damage);
+            then.accept(null);
+        });
+    }
+
     /** Where copying a peer's history can start. */
     public long startCopy() {
         requireNonNull(history).flush();

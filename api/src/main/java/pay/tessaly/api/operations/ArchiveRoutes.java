@@ -1,0 +1,115 @@
+package pay.tessaly.api.operations;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.DirectoryWrites;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.archive.control.ArchiveControl;
+import pay.tessaly.cluster.archive.control.ArchiveStatus;
+import pay.tessaly.cluster.archive.control.StoreCheck;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.json.Json;
+import tools.jackson.core.JsonGenerator;
+
+/** Turning the archive on, and looking at it. */
+record ArchiveRoutes(ArchiveControl archive) {
+    private static final String PATH = "/v1/cluster/archive";
+    private static final int MAX_URL_CHARS = 1024;
+
+    List<Route> routes() {
+        return List.of(
+                new Route("GET", PATH, Route.Access.READ, this::show),
+                new Route("PUT", PATH, Route.Access.ADMIN, this::enable),
+                new Route("DELETE", PATH, Route.Access.ADMIN, this::cancel));
+    }
+
+    private void enable(Exchange exchange) {
+        String url = exchange.body(Set.of("url")).text("url");
+        if (url.isEmpty() || url.length() > MAX_URL_CHARS || url.chars().anyMatch(Character::isISOControl)) {
+            throw Problem.invalid("url", "must be 1 to " + MAX_URL_CHARS + " characters, none of them a control");
+        }
+        exchange.requireLevel(FeatureLevel.V0_5);
+        if (isAt(exchange.placement(), url)) {
+            show(exchange);
+            return;
+        }
+        archive.open(
+                url,
+                obstacle -> exchange.resume(() -> {
+                    requireNone(obstacle);
+                    new DirectoryWrites(exchange)
+                            .revise(
+                                    ArchiveSetting.NAME,
+                                    placement ->
+                                            isAt(placement, url) ? Map.of() : change(archive.newEpoch(placement, url)),
+                                    () -> show(exchange));
+                }));
+    }
+
+    /** False if there is no archive. One that is elsewhere is an error. */
+    private static boolean isAt(Placement placement, String url) {
+        ArchiveSetting setting = ArchiveSetting.of(placement);
+        if (setting != null && !setting.url().equals(url)) {
+            throw new Problem(409, "archive_in_use", "the cluster has its archive at " + setting.url() + " already");
+        }
+        return setting != null;
+    }
+
+    private static void requireNone(StoreCheck.@Nullable Obstacle obstacle) {
+        if (obstacle != null) {
+            // It has a code of its own, since the same request succeeds once the store is put right.
+            throw obstacle.mayPass()
+                    ? Problem.unavailable(obstacle.detail())
+                    : new Problem(422, "unusable_store", obstacle.detail());
+        }
+    }
+
+    /** Once it is on, a restore takes it for complete, and nothing in the store would say that it no longer is. */
+    private void cancel(Exchange exchange) {
+        exchange.requireLevel(FeatureLevel.V0_5);
+        new DirectoryWrites(exchange)
+                .revise(
+                        ArchiveSetting.NAME,
+                        placement -> {
+                            ArchiveSetting setting = ArchiveSetting.of(placement);
+                            if (setting != null && setting.stage() == Stage.ON) {
+                                throw new Problem(409, "archive_in_use", "the archive is on, and can't be turned off");
+                            }
+                            return setting == null ? Map.of() : change(setting.at(Stage.OFF));
+                        },
+                        () -> show(exchange));
+    }
+
+    private static Map<String, String> change(ArchiveSetting setting) {
+        return Map.of(ArchiveSetting.NAME, setting.value());
+    }
+
+    private void show(Exchange exchange) {
+        archive.status(status -> exchange.resume(() -> exchange.json(200, json -> show(status, json))));
+    }
+
+    private static void show(@Nullable ArchiveStatus status, JsonGenerator json) {
+        json.writeStringProperty(
+                "state", Json.name(status == null ? Stage.OFF : status.setting().stage()));
+        if (status != null) {
+            json.writeStringProperty("url", status.setting().url())
+                    .writeNumberProperty("lag_ms", status.lagMs())
+                    .writeNumberProperty("history_left_bytes", status.historyLeft())
+                    .writePOJOProperty("shards_left", status.shardsLeft())
+                    .writePOJOProperty("nodes_left", status.nodesLeft());
+            Json.objects(
+                    json,
+                    "problems",
+                    status.problems().entrySet(),
+                    problem -> json.writeStringProperty("node", problem.getKey())
+                            .writeStringProperty("detail", problem.getValue()));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package pay.tessaly.cluster.archive.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.archive.upload.Archiver;
+import pay.tessaly.cluster.archive.upload.Uplink;
+import pay.tessaly.cluster.config.NodeConfig;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.gather.ScatterGather;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/**
+ * One node's part in running the archive, on its first reactor. The node that leads the directory takes a new archive
+ * through its stages, and deletes old objects.
+ *
+ * <p>The gates shut only when every shard has a base, so that no payment waits for old history. The archive is on when
+ * two surveys in a row have found every member with its gates shut, and every shard stored up to that moment. After the
+ * first, no leader lets anything out early. The second then shows that what went out before is stored.
+ */
+public final class ArchiveControl {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveControl.class);
+    private static final int LOG_SEGMENTS_PER_HISTORY_SEGMENT = 4;
+
+    private final Reactor reactor;
+    private final Loop loop;
+    private final String self;
+    private final int segmentBytes;
+    private final Archiver archiver;
+    private final ScatterGather scatterGather;
+    private final Survey survey = new Survey();
+    private final StoreCheck check;
+    private @Nullable Sweeper sweeper;
+    private @Nullable ArchiveSetting lastFoundWell;
+    private boolean stepping;
+
+    public ArchiveControl(NodeConfig config, Host host, Reactor first, Archiver archiver, ScatterGather scatterGather) {
+        reactor = first;
+        loop = first.loop();
+        self = config.self().name();
+        segmentBytes = config.logSegmentBytes() / LOG_SEGMENTS_PER_HISTORY_SEGMENT;
+        this.archiver = archiver;
+        this.scatterGather = scatterGather;
+        check = new StoreCheck(first, self, host.archives(), scatterGather);
+        scatterGather.offer(survey);
+        scatterGather.offer(check);
+    }
+
+    /** Called about twice a second. */
+    public void tick() {
+        Uplink uplink = archiver.uplink(loop);
+        ReplicaStatus directory = reactor.view().replicas().get(Shard.DIRECTORY_ID);
+        if (uplink == null || directory == null || !directory.leading()) {
+            return;
+        }
+        if (sweeper == null || !sweeper.isFor(uplink)) {
+            sweeper = new Sweeper(loop, uplink);
+        }
+        sweeper.tick(reactor.view().newest().shards().size());
+        if (uplink.setting().stage() != Stage.ON && !stepping) {
+            stepping = true;
+            Placement read = reactor.view().newest();
+            survey(read, status -> step(read, status));
+        }
+    }
+
+    private void step(Placement read, @Nullable ArchiveStatus status) {
+        ArchiveSetting well = status != null && status.isAllWell() ? status.setting() : null;
+        boolean isSecond = well != null && well.equals(lastFoundWell);
+        lastFoundWell = well;
+        if (well == null || well.stage() == Stage.ON || (well.stage() == Stage.CLOSING && !isSecond)) {
+            stepping = false;
+            return;
+        }
+        ArchiveSetting next = well.at(well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.ON);
+        LOG.info("the archive at {} goes from {} to {}", next.url(), well.stage(), next.stage());
+        var change = new DirectoryCommand.Revise(
+                loop.random().nextLong(),
+                ArchiveSetting.NAME,
+                read.settingsUnder(ArchiveSetting.NAME),
+                Map.of(ArchiveSetting.NAME, next.value()));
+        reactor.router().write(Shard.DIRECTORY_ID, change, _ -> stepping = false);
+    }
+
+    /** Any thread may ask. The answer comes on the first reactor, and is null if the cluster has no archive. */
+    public void status(Consumer<@Nullable ArchiveStatus> then) {
+        loop.execute(() -> survey(reactor.view().newest(), then));
+    }
+
+    private void survey(Placement placement, Consumer<@Nullable ArchiveStatus> then) {
+        ArchiveSetting setting = ArchiveSetting.of(placement);
+        if (setting == null) {
+            then.accept(null);
+        } else {
+            scatterGather.ask(
+                    survey, _ -> {}, result -> then.accept(ArchiveStatus.of(placement, setting, result.answer())));
+        }
+    }
+
+    /**
+     * Makes a store ready to be this cluster's archive, if every node can use it. Any thread may ask.
+     *
+     * @param then is given what stands in the way, or null, on the first reactor
+     */
+    public void open(String url, Consumer<StoreCheck.@Nullable Obstacle> then) {
+        loop.execute(() -> check.open(url, then));
+    }
+
+    /** The setting that starts a new epoch in a store that has been {@linkplain #open opened}. */
+    public ArchiveSetting newEpoch(Placement placement, String url) {
+        ArchiveSetting last = ArchiveSetting.latest(placement);
+        return new ArchiveSetting(
+                placement.clusterId(), last == null ? 1 : last.epoch() + 1, Stage.COPYING, segmentBytes, url);
+    }
+
+    /** For metrics, on the first reactor. Null if the cluster has no archive. */
+    public @Nullable Uplink uplink() {
+        return archiver.uplink(loop);
+    }
+
+    private final class Survey implements NodeReports.Question {
+        @Override
+        public String name() {
+            return "archive";
+        }
+
+        @Override
+        public List<Part<NodeReports>> parts(Decoder question) {
+            Uplink uplink = archiver.uplink(loop);
+            if (uplink == null) {
+                return List.of();
+            }
+            long nowMs = loop.nowMs();
+            var report = new NodeReports.Report(
+                    self, uplink.setting().value(), uplink.problem(nowMs), uplink.lagMs(nowMs), uplink.progress());
+            return List.of(then -> then.accept(NodeReports.of(report)));
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package pay.tessaly.cluster.archive.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import pay.tessaly.cluster.archive.upload.Uplink;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+
+/**
+ * How the archive is doing, by the nodes' own reports.
+ *
+ * @param lagMs how long the oldest entry has waited for the store, or the store has been silent
+ * @param historyLeft the bytes of old history that are still to be uploaded
+ * @param shardsLeft the shards that this stage waits for
+ * @param nodesLeft the members that didn't answer, or don't follow this setting yet
+ * @param problems by node
+ */
+public record ArchiveStatus(
+        ArchiveSetting setting,
+        long lagMs,
+        long historyLeft,
+        List<Integer> shardsLeft,
+        List<String> nodesLeft,
+        Map<String, String> problems) {
+
+    static ArchiveStatus of(Placement placement, ArchiveSetting setting, NodeReports reports) {
+        List<NodeReports.Report> current = reports.all().stream()
+                .filter(report -> report.setting().equals(setting.value()))
+                .toList();
+        List<Uplink.Progress> shards =
+                current.stream().flatMap(report -> report.shards().stream()).toList();
+        Predicate<Uplink.Progress> isThere =
+                setting.stage().waits() ? Uplink.Progress::isCovered : Uplink.Progress::hasBase;
+        Set<Integer> there =
+                shards.stream().filter(isThere).map(Uplink.Progress::shard).collect(Collectors.toSet());
+        Set<String> following = current.stream().map(NodeReports.Report::node).collect(Collectors.toSet());
+        Map<String, String> problems = new TreeMap<>();
+        current.stream()
+                .filter(report -> !report.problem().isEmpty())
+                .forEach(report -> problems.put(report.node(), report.problem()));
+        return new ArchiveStatus(
+                setting,
+                current.stream().mapToLong(NodeReports.Report::lagMs).reduce(0, Math::max),
+                shards.stream()
+                        .filter(shard -> !shard.hasBase())
+                        .mapToLong(Uplink.Progress::historyLeft)
+                        .sum(),
+                placement.workingShards().stream()
+                        .map(Shard::id)
+                        .filter(shard -> !there.contains(shard))
+                        .toList(),
+                placement.members().stream()
+                        .map(Member::name)
+                        .filter(name -> !following.contains(name))
+                        .toList(),
+                problems);
+    }
+
+    /** Whether payments could wait for the store, and go on. */
+    boolean isAllWell() {
+        return shardsLeft.isEmpty() && nodesLeft.isEmpty() && problems.isEmpty() && lagMs < Uplink.BEHIND_MS;
+    }
+}

@@ -1,0 +1,171 @@
+package pay.tessaly.cluster.archive.control;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.archive.layout.Mark;
+import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.gather.ScatterGather;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.host.StoreException;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/**
+ * Tests a store before the cluster depends on it. One node writes a new object, and every member must then read that one
+ * and write one of its own. A path that each node has on its own disk would otherwise pass for a shared folder.
+ */
+public final class StoreCheck implements NodeReports.Question {
+    /** Within the time for which a client waits. */
+    private static final long DEADLINE_MS = 4000;
+
+    private static final long PAUSE_MS = 100;
+
+    /** @param mayPass whether it is only a silence, which asking again may end */
+    public record Obstacle(String detail, boolean mayPass) {}
+
+    private final Reactor reactor;
+    private final Loop loop;
+    private final String self;
+    private final Function<String, ObjectStore> stores;
+    private final ScatterGather scatterGather;
+
+    StoreCheck(Reactor first, String self, Function<String, ObjectStore> stores, ScatterGather scatterGather) {
+        reactor = first;
+        loop = first.loop();
+        this.self = self;
+        this.stores = stores;
+        this.scatterGather = scatterGather;
+    }
+
+    void open(String url, Consumer<@Nullable Obstacle> then) {
+        ObjectStore store;
+        try {
+            store = stores.apply(url);
+        } catch (IllegalArgumentException wrong) {
+            then.accept(new Obstacle(String.valueOf(wrong.getMessage()), false));
+            return;
+        }
+        new Opening(url, store, then).start();
+    }
+
+    private Names names() {
+        return new Names(reactor.view().clusterId());
+    }
+
+    private byte[] mark() {
+        return new Mark(loop.wallMs(), reactor.view().clusterId()).toBytes();
+    }
+
+    @Override
+    public String name() {
+        return "archive-check";
+    }
+
+    @Override
+    public List<Part<NodeReports>> parts(Decoder question) {
+        String url = question.text();
+        String probe = question.text();
+        String writer = question.text();
+        return List.of(then -> {
+            Consumer<String> report =
+                    problem -> then.accept(NodeReports.of(new NodeReports.Report(self, "", problem, 0, List.of())));
+            ObjectStore store = stores.apply(url);
+            String own = names().probe(loop.random().nextLong());
+            CompletableFuture<Boolean> seen = store.get(probe)
+                    .thenCombine(
+                            store.putIfAbsent(own, mark()).thenAccept(_ -> discard(store, own)),
+                            (found, _) -> found.isPresent());
+            ObjectStore.then(
+                    seen,
+                    loop,
+                    isSeen -> report.accept(
+                            isSeen
+                                    ? ""
+                                    : "it doesn't see what " + writer + " has just written to " + url
+                                            + ", so the nodes don't share that folder"),
+                    failure -> report.accept(String.valueOf(failure.getMessage())));
+        });
+    }
+
+    /** One that stays is a few bytes. */
+    private static void discard(ObjectStore store, String probe) {
+        var _ = store.delete(probe);
+    }
+
+    private final class Opening {
+        private final String url;
+        private final ObjectStore store;
+        private final Consumer<@Nullable Obstacle> then;
+        private final String probe = names().probe(loop.random().nextLong());
+        private final Set<String> unheard = new TreeSet<>();
+        private boolean over;
+
+        Opening(String url, ObjectStore store, Consumer<@Nullable Obstacle> then) {
+            this.url = url;
+            this.store = store;
+            this.then = then;
+        }
+
+        void start() {
+            loop.schedule(
+                    DEADLINE_MS,
+                    () -> finish(new Obstacle(
+                            unheard.isEmpty()
+                                    ? "the store at " + url + " doesn't answer"
+                                    : "no answer from " + String.join(", ", unheard) + ". Every member must be running,"
+                                            + " and reach " + url + "; start or remove one that is down",
+                            true)));
+            ObjectStore.then(
+                    store.putIfAbsent(probe, mark()),
+                    loop,
+                    _ -> {
+                        reactor.view().newest().members().forEach(member -> unheard.add(member.name()));
+                        ask();
+                    },
+                    this::fail);
+        }
+
+        private void ask() {
+            if (!over) {
+                scatterGather.ask(
+                        StoreCheck.this, out -> out.text(url).text(probe).text(self), result -> hear(result.answer()));
+            }
+        }
+
+        private void hear(NodeReports reports) {
+            for (NodeReports.Report report : reports.all()) {
+                unheard.remove(report.node());
+                if (!report.problem().isEmpty()) {
+                    finish(obstacleOn(report.node(), report.problem()));
+                }
+            }
+            if (!unheard.isEmpty()) {
+                loop.schedule(PAUSE_MS, this::ask);
+            } else if (!over) {
+                ObjectStore.then(store.putIfAbsent(names().opened(), mark()), loop, _ -> finish(null), this::fail);
+            }
+        }
+
+        private void fail(StoreException failure) {
+            finish(obstacleOn(self, String.valueOf(failure.getMessage())));
+        }
+
+        private static Obstacle obstacleOn(String node, String problem) {
+            return new Obstacle("the node " + node + " can't use the archive: " + problem, false);
+        }
+
+        private void finish(@Nullable Obstacle obstacle) {
+            if (!over) {
+                over = true;
+                discard(store, probe);
+                then.accept(obstacle);
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package pay.tessaly.cluster.archive.control;
+
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import pay.tessaly.cluster.archive.layout.Base;
+import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.archive.upload.ShardUploader;
+import pay.tessaly.cluster.archive.upload.StoreCalls;
+import pay.tessaly.cluster.archive.upload.Uplink;
+import pay.tessaly.cluster.host.Loop;
+
+/**
+ * Deletes the bases, logs and placements that no restore needs. History stays. It goes by what its last sweep saw, and
+ * by no time of day, so a wrong clock deletes nothing:
+ *
+ * <ul>
+ *   <li>A base or placement goes if the last sweep saw a newer one. So a drill has a pause's time to fetch it.
+ *   <li>A log object goes, after the bases, if the last sweep saw it and no base that is left comes before it. A base that
+ *       is still on its way may name it, but one that takes half a pause doesn't count.
+ * </ul>
+ *
+ * Like every call of the uplink, it stops at the seal. Two nodes may sweep at once.
+ */
+final class Sweeper {
+    static final long PAUSE_MS = 2 * ShardUploader.BASE_EVERY_MS;
+
+    /** In each run, which keeps up with it on a bucket too. */
+    private static final int DELETES_AT_ONCE = 2;
+
+    private final Loop loop;
+    private final StoreCalls calls;
+    private final Names.Epoch epoch;
+
+    /** By folder, the newest name that the last sweep saw. */
+    private final Map<String, String> newestSeen = new HashMap<>();
+
+    /** By run, the number after the last object that the last sweep saw. */
+    private final Map<Long, Long> seenUpTo = new HashMap<>();
+
+    /** By run, the first object that a base needs. */
+    private final Map<Long, Long> neededFrom = new HashMap<>();
+
+    private long dueMs = Long.MIN_VALUE;
+
+    Sweeper(Loop loop, Uplink uplink) {
+        this.loop = loop;
+        calls = uplink.calls(loop, () -> true);
+        epoch = uplink.epoch();
+    }
+
+    boolean isFor(Uplink other) {
+        return epoch.equals(other.epoch());
+    }
+
+    /** @param shards how many the directory's leader knows of */
+    void tick(int shards) {
+        if (loop.nowMs() < dueMs) {
+            return;
+        }
+        dueMs = Long.MAX_VALUE;
+        neededFrom.clear();
+        inTurn(
+                IntStream.range(1, shards).iterator(),
+                this::sweepBases,
+                () -> sweepPlacements(() -> sweepLogs(() -> dueMs = loop.nowMs() + PAUSE_MS)));
+    }
+
+    private void sweepBases(int shard, Runnable then) {
+        calls.list(epoch.bases(shard), listing -> {
+            List<Base.Name> bases = Base.Name.allIn(listing, shard);
+            List<String> names = bases.stream().map(base -> base.in(epoch)).toList();
+            int superseded = countSuperseded(epoch.bases(shard), names);
+            bases.stream()
+                    .skip(superseded)
+                    .forEach(base ->
+                            neededFrom.merge(base.log().run(), base.log().number(), Math::min));
+            inTurn(names.subList(0, superseded).iterator(), calls::delete, then);
+        });
+    }
+
+    private void sweepPlacements(Runnable then) {
+        calls.list(epoch.placements(), listing -> {
+            List<String> names =
+                    Names.numbersIn(listing).stream().map(epoch::placement).toList();
+            inTurn(names.subList(0, countSuperseded(epoch.placements(), names)).iterator(), calls::delete, then);
+        });
+    }
+
+    /** @param names those in the folder, oldest first */
+    private int countSuperseded(String folder, List<String> names) {
+        return names.isEmpty() ? 0 : Math.max(0, names.indexOf(newestSeen.put(folder, names.getLast())));
+    }
+
+    private void sweepLogs(Runnable then) {
+        calls.list(epoch.runs(), listing -> atOnce(Names.numbersIn(listing), this::sweepRun, then));
+    }
+
+    private void sweepRun(long run, Runnable then) {
+        long keptFrom = Math.min(seenUpTo.getOrDefault(run, 0L), neededFrom.getOrDefault(run, Long.MAX_VALUE));
+        calls.list(epoch.pages(run), listing -> {
+            List<Long> pages = Names.numbersIn(listing);
+            inTurn(
+                    pages.stream()
+                            .filter(page -> page * LogObject.PAGE_OBJECTS < keptFrom || page.equals(pages.getLast()))
+                            .iterator(),
+                    (page, next) -> sweepPage(run, page, keptFrom, next),
+                    then);
+        });
+    }
+
+    private void sweepPage(long run, long page, long keptFrom, Runnable then) {
+        calls.list(epoch.page(run, page), listing -> {
+            List<Long> numbers = Names.numbersIn(listing);
+            numbers.forEach(number -> seenUpTo.merge(run, number + 1, Math::max));
+            Iterator<String> old = numbers.stream()
+                    .filter(number -> number < keptFrom)
+                    .map(number -> new LogObject.Name(run, number).in(epoch))
+                    .iterator();
+            atOnce(
+                    IntStream.range(0, DELETES_AT_ONCE).boxed().toList(),
+                    (_, done) -> inTurn(old, calls::delete, done),
+                    () -> {
+                        if ((page + 1) * LogObject.PAGE_OBJECTS <= keptFrom) {
+                            calls.dropFolder(epoch.page(run, page));
+                        }
+                        then.run();
+                    });
+        });
+    }
+
+    /** @param step goes on in a later task */
+    private static <T> void inTurn(Iterator<T> items, BiConsumer<T, Runnable> step, Runnable then) {
+        if (items.hasNext()) {
+            step.accept(items.next(), () -> inTurn(items, step, then));
+        } else {
+            then.run();
+        }
+    }
+
+    private static <T> void atOnce(List<T> items, BiConsumer<T, Runnable> step, Runnable then) {
+        int[] left = {items.size() + 1};
+        Runnable done = () -> {
+            if (--left[0] == 0) {
+                then.run();
+            }
+        };
+        items.forEach(item -> step.accept(item, done));
+        done.run();
+    }
+}

@@ -1,0 +1,2 @@
+/** Turning the archive on, reporting on it, and deleting what it no longer needs. */
+package pay.tessaly.cluster.archive.control;

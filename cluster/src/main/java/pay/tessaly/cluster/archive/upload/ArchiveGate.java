@@ -1,0 +1,259 @@
+package pay.tessaly.cluster.archive.upload;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Gate;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.ShardStore;
+
+/**
+ * The {@link Gate} of one term as leader, and the owner of its {@link Uploader}. It follows the cluster's setting, and is
+ * shut from the moment that the setting says so until the store has all that was applied by then.
+ *
+ * <p>No payment waits for the directory, and it mustn't stop with the store. Only its answers to writes are held.
+ */
+public final class ArchiveGate implements Gate {
+    private static final String BEHIND = "the archive's store is slow or down; `tpay cluster status` says more";
+    private static final Answer READ_REFUSED = Answer.unavailable(BEHIND);
+    private static final Answer WRITE_REFUSED = Answer.overloaded(BEHIND);
+    private static final Answer WRITE_UNKNOWN = new Answer.Unknown();
+
+    /** The lag is noted at each tick that has new entries. Beyond so many notes it may be overstated. */
+    private static final int MAX_NOTES = 64;
+
+    private record Held(Caller caller, Answer answer, long sinceMs) {}
+
+    /** The entries up to this one were applied no earlier than that. */
+    private record Note(long entry, long sinceMs) {}
+
+    private final Archiver archiver;
+    private final Reactor reactor;
+    private final Loop loop;
+    private final int shard;
+    private final ShardStore store;
+    private final Encodable machine;
+    private final Executor guard;
+    private final Waiters<Held> answers = new Waiters<>();
+    private final Waiters<Runnable> tasks = new Waiters<>();
+    private final ArrayDeque<Note> unarchived = new ArrayDeque<>();
+    private @Nullable Uplink uplink;
+    private @Nullable Uploader uploader;
+    private long applied;
+    private long archived = Uploader.NOTHING;
+
+    /** The last entry from before this stage. While it was open, nobody kept track of what rests on which. */
+    private long shutAt;
+
+    private Stage stage = Stage.OFF;
+    private boolean isShut;
+    private boolean ended;
+
+    /** @param guard runs tasks that may find the history damaged */
+    public ArchiveGate(
+            Archiver archiver, Reactor reactor, int shard, ShardStore store, Encodable machine, Executor guard) {
+        this.archiver = archiver;
+        this.reactor = reactor;
+        this.shard = shard;
+        this.store = store;
+        this.machine = machine;
+        this.guard = guard;
+        loop = reactor.loop();
+        applied = store.log().applied().index();
+        tick();
+    }
+
+    /** Takes each entry of the term, just before it is applied. */
+    public void add(LogItem item) {
+        applied = item.position().index();
+        if (uploader != null) {
+            uploader.add(item);
+        }
+    }
+
+    /** Called about ten times a second. */
+    public void tick() {
+        follow(archiver.uplink(loop));
+        Uplink link = uplink;
+        Uploader current = uploader;
+        if (link != null && current != null) {
+            current.tick();
+            noteLag();
+            count();
+            long nowMs = loop.nowMs();
+            answers.removeIf(held -> nowMs - held.sinceMs > Uplink.BEHIND_MS, held -> held.caller.giveUp());
+            link.progress.put(
+                    shard,
+                    new Uplink.Progress(
+                            shard,
+                            archived != Uploader.NOTHING,
+                            isShut && hasPassed(NO_ENTRY),
+                            lagMs(),
+                            current.historyLeft()));
+        }
+    }
+
+    private void follow(@Nullable Uplink now) {
+        boolean isNewEpoch = now != uplink;
+        if (isNewEpoch) {
+            stopUploading();
+            uplink = now;
+        }
+        // A child that is new has no work, and a restore leaves it out.
+        if (now != null && uploader == null && !reactor.view().newest().splits().isNew(shard)) {
+            Term term = new Term(reactor, shard, store, machine, this::ifLeading, () -> !ended, this::count);
+            uploader = isDirectory() ? new PlacementUploader(now, term) : new ShardUploader(now, term);
+        }
+        Stage next = now == null ? Stage.OFF : now.setting().stage();
+        if (next != stage || isNewEpoch) {
+            stage = next;
+            isShut = next.waits();
+            shutAt = applied;
+            release();
+        }
+    }
+
+    private void stopUploading() {
+        if (uplink != null) {
+            uplink.progress.remove(shard);
+        }
+        uploader = null;
+        archived = Uploader.NOTHING;
+        unarchived.clear();
+    }
+
+    private void noteLag() {
+        Note last = unarchived.peekLast();
+        if (applied > (last == null ? archived : last.entry)) {
+            unarchived.add(
+                    new Note(applied, unarchived.size() < MAX_NOTES ? loop.nowMs() : unarchived.removeLast().sinceMs));
+        }
+    }
+
+    private void count() {
+        if (!ended && uplink != null && uploader != null && uploader.archived() > archived) {
+            archived = uploader.archived();
+            while (!unarchived.isEmpty() && unarchived.getFirst().entry <= archived) {
+                unarchived.remove();
+            }
+            release();
+        }
+    }
+
+    private void release() {
+        if (hasPassed(NO_ENTRY)) {
+            long upTo = isShut ? archived : Long.MAX_VALUE;
+            answers.release(upTo, held -> held.caller.reply.accept(held.answer));
+            tasks.release(upTo, this::ifLeading);
+        }
+    }
+
+    private void ifLeading(Runnable task) {
+        if (!ended) {
+            guard.execute(task);
+        }
+    }
+
+    private long lagMs() {
+        return unarchived.isEmpty() ? 0 : loop.nowMs() - unarchived.getFirst().sinceMs;
+    }
+
+    private boolean isDirectory() {
+        return shard == Shard.DIRECTORY_ID;
+    }
+
+    @Override
+    public long applied() {
+        return applied;
+    }
+
+    @Override
+    public boolean hasPassed(long entry) {
+        return !isShut || archived >= Math.max(entry, shutAt);
+    }
+
+    @Override
+    public void whenArchived(long entry, Runnable task) {
+        if (hasPassed(entry)) {
+            task.run();
+        } else if (!ended) {
+            tasks.add(entry, task);
+        }
+    }
+
+    @Override
+    public boolean isBehind() {
+        return isShut
+                && !isDirectory()
+                && (lagMs() > Uplink.BEHIND_MS || (uplink != null && uplink.lease.isSilent(loop.nowMs())));
+    }
+
+    /** Whether no restore can have taken the cluster over. */
+    public boolean holdsLease() {
+        return !isShut || isDirectory() || (uplink != null && uplink.holdsLease(loop.nowMs()));
+    }
+
+    /** The answer to a write that nobody could confirm just now, or null. It is what bounds all that waits here. */
+    public @Nullable Answer refusal() {
+        return isBehind() ? WRITE_REFUSED : null;
+    }
+
+    public Consumer<Answer> forWrite(Consumer<Answer> reply) {
+        return new Caller(reply, true);
+    }
+
+    public Consumer<Answer> forRead(Consumer<Answer> reply) {
+        return isDirectory() ? reply : new Caller(reply, false);
+    }
+
+    public void end() {
+        ended = true;
+        if (uplink != null) {
+            uplink.progress.remove(shard);
+        }
+        answers.removeIf(_ -> true, held -> held.caller.giveUp());
+    }
+
+    private final class Caller implements Reply {
+        final Consumer<Answer> reply;
+        private final boolean writes;
+
+        Caller(Consumer<Answer> reply, boolean writes) {
+            this.reply = reply;
+            this.writes = writes;
+        }
+
+        @Override
+        public void accept(Answer answer) {
+            accept(answer, applied);
+        }
+
+        /** Any other answer than {@code Ok} shows nothing, and promises nothing that a restore could undo. */
+        @Override
+        public void accept(Answer answer, long restsOnEntry) {
+            if (hasPassed(restsOnEntry) || !(answer instanceof Answer.Ok)) {
+                reply.accept(answer);
+            } else if (ended || (!writes && isBehind())) {
+                giveUp();
+            } else {
+                answers.add(restsOnEntry, new Held(this, answer, loop.nowMs()));
+            }
+        }
+
+        /** A write has committed, so its caller must never hear that it changed nothing. */
+        void giveUp() {
+            if (writes) {
+                reply.accept(WRITE_UNKNOWN);
+            } else {
+                reply.accept(ended ? new Answer.NotLeader(Shard.NO_REPLICA_ID) : READ_REFUSED);
+            }
+        }
+    }
+}

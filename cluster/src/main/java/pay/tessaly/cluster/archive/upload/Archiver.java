@@ -1,0 +1,48 @@
+package pay.tessaly.cluster.archive.upload;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/** Keeps one node's {@link Uplink} as the cluster's settings say. Any reactor may ask for it. */
+public final class Archiver {
+    private record Known(
+            @Nullable Placement placement, @Nullable Uplink uplink) {}
+
+    private final Host host;
+    private final Reactor first;
+    private volatile Known known = new Known(null, null);
+
+    public Archiver(Host host, Reactor first) {
+        this.host = host;
+        this.first = first;
+    }
+
+    /** Null if the cluster has no archive. */
+    public @Nullable Uplink uplink(Loop caller) {
+        Known last = known;
+        return !first.view().hasPlacement() || last.placement == first.view().newest() ? last.uplink : follow(caller);
+    }
+
+    private synchronized @Nullable Uplink follow(Loop caller) {
+        Placement placement = first.view().newest();
+        ArchiveSetting setting = ArchiveSetting.of(placement);
+        Uplink uplink = known.uplink;
+        if (uplink != null
+                && (setting == null || setting.epoch() != uplink.setting().epoch())) {
+            uplink.close();
+            uplink = null;
+        }
+        if (setting != null && uplink == null) {
+            uplink = new Uplink(host, first, setting, caller.random().nextLong());
+            uplink.start();
+        } else if (setting != null && uplink != null) {
+            uplink.follow(setting);
+        }
+        known = new Known(placement, uplink);
+        return uplink;
+    }
+}

@@ -1,0 +1,160 @@
+package pay.tessaly.cluster.archive.upload;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.store.LogItem;
+
+/**
+ * Gathers the entries of all shards that a node leads into one series of objects, so that the count of writes doesn't
+ * grow with the shards. Uploads overlap, but count only in order. It runs on the first reactor.
+ */
+final class LogUploader {
+    /** Beyond this much that isn't stored, shards stop handing entries over, and write a base when the store is back. */
+    private static final long MAX_HELD_BYTES = 64 << 20;
+
+    private static final int MAX_OBJECT_BYTES = 4 << 20;
+    private static final int MAX_UPLOADS = 12;
+
+    /** What an entry costs in memory beyond its commands. */
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
+
+    /** The least time between two objects. A bucket charges for each. */
+    private static final long BUCKET_INTERVAL_MS = 50;
+
+    private static final long FOLDER_INTERVAL_MS = 5;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    /** Is told, on this uploader's loop, that its entries are stored up to one. */
+    @FunctionalInterface
+    interface Sender {
+        void onStored(long entry);
+    }
+
+    private record Queued(LogObject.Entry entry, Sender sender) {}
+
+    private static final class Upload {
+        final Map<Sender, Long> lastEntries = new LinkedHashMap<>();
+        final long startedMs;
+        int bytes;
+        boolean isDone;
+
+        Upload(long startedMs) {
+            this.startedMs = startedMs;
+        }
+    }
+
+    private final Loop loop;
+    private final StoreCalls calls;
+    private final Names.Epoch epoch;
+    private final long intervalMs;
+    private final long run;
+    private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+    private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
+    private final Map<Integer, Long> counted = new ConcurrentSkipListMap<>();
+    private final AtomicLong heldBytes = new AtomicLong();
+    private volatile long nextNumber;
+    private volatile long waitingSinceMs = NOT_WAITING;
+    private long nextStartMs = Long.MIN_VALUE;
+    private boolean timerSet;
+
+    LogUploader(Loop loop, StoreCalls calls, Names.Epoch epoch, String url, long run) {
+        this.loop = loop;
+        this.calls = calls;
+        this.epoch = epoch;
+        this.run = run;
+        intervalMs = url.contains("://") && !url.startsWith("file:") ? BUCKET_INTERVAL_MS : FOLDER_INTERVAL_MS;
+    }
+
+    /** On any reactor. Entries that it hands over from now on are in this object, or in later ones. */
+    LogObject.Name next() {
+        return new LogObject.Name(run, nextNumber);
+    }
+
+    boolean isFull() {
+        return heldBytes.get() >= MAX_HELD_BYTES;
+    }
+
+    long waitedMs(long nowMs) {
+        long sinceMs = waitingSinceMs;
+        return sinceMs == NOT_WAITING ? 0 : nowMs - sinceMs;
+    }
+
+    /** On any reactor. */
+    void noteCounted(int shard, long entry) {
+        counted.merge(shard, entry, Math::max);
+    }
+
+    /** On any reactor. */
+    void add(int shard, LogItem item, Sender sender) {
+        heldBytes.addAndGet(bytesOf(item));
+        loop.execute(() -> {
+            queue.add(new Queued(new LogObject.Entry(shard, item), sender));
+            startIfDue();
+        });
+    }
+
+    private static int bytesOf(LogItem item) {
+        return item.batch().length + ENTRY_OVERHEAD_BYTES;
+    }
+
+    private void startIfDue() {
+        if (timerSet || queue.isEmpty() || uploads.size() >= MAX_UPLOADS) {
+            return;
+        }
+        if (loop.nowMs() >= nextStartMs) {
+            start();
+            startIfDue();
+        } else {
+            timerSet = true;
+            loop.schedule(nextStartMs - loop.nowMs(), () -> {
+                timerSet = false;
+                startIfDue();
+            });
+        }
+    }
+
+    private void start() {
+        Upload upload = new Upload(loop.nowMs());
+        nextStartMs = upload.startedMs + intervalMs;
+        List<LogObject.Entry> entries = new ArrayList<>();
+        while (!queue.isEmpty() && upload.bytes < MAX_OBJECT_BYTES) {
+            Queued next = queue.remove();
+            entries.add(next.entry);
+            upload.lastEntries.put(next.sender, next.entry.item().position().index());
+            upload.bytes += bytesOf(next.entry.item());
+        }
+        LogObject.Name name = next();
+        Encoder content = new Encoder(upload.bytes);
+        new LogObject(name.number() - uploads.size(), countedSoFar(), entries).write(content);
+        nextNumber = name.number() + 1;
+        uploads.add(upload);
+        waitingSinceMs = uploads.getFirst().startedMs;
+        calls.put(name.in(epoch), content.toBytes(), () -> finish(upload));
+    }
+
+    private List<LogObject.Counted> countedSoFar() {
+        return counted.entrySet().stream()
+                .map(each -> new LogObject.Counted(each.getKey(), each.getValue()))
+                .toList();
+    }
+
+    private void finish(Upload upload) {
+        upload.isDone = true;
+        while (!uploads.isEmpty() && uploads.getFirst().isDone) {
+            Upload first = uploads.remove();
+            heldBytes.addAndGet(-first.bytes);
+            first.lastEntries.forEach(Sender::onStored);
+        }
+        waitingSinceMs = uploads.isEmpty() ? NOT_WAITING : uploads.getFirst().startedMs;
+        startIfDue();
+    }
+}

@@ -1,0 +1,236 @@
+package pay.tessaly.cluster.archive.upload;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.archive.layout.Base;
+import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.archive.layout.Segment;
+import pay.tessaly.cluster.archive.layout.StoredPlacement;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.store.Lineage;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.ShardFiles;
+import pay.tessaly.cluster.store.Snapshot;
+
+/**
+ * Uploads a shard's history a segment at a time, then a base, and from that base on hands each entry to the node's log.
+ * A new leader can't know what its predecessor stored, so it starts with a base of its own. All that it uploads has
+ * committed, and every replica has the same bytes, so a leader that was replaced does no harm by going on.
+ */
+public final class ShardUploader implements Uploader {
+    /** A restore replays the log since the last base, so about this much. */
+    public static final long BASE_EVERY_MS = 300_000;
+
+    private static final long UNKNOWN = -1;
+
+    /** A base, and the entries that follow it with no gap. They count only once the base is stored. */
+    private final class Chain implements LogUploader.Sender {
+        long reaches;
+        boolean hasBase;
+
+        Chain(long baseEntry) {
+            reaches = baseEntry;
+        }
+
+        @Override
+        public void onStored(long entry) {
+            loop.execute(() -> {
+                reaches = entry;
+                count();
+            });
+        }
+
+        void count() {
+            if (hasBase && reaches > archived) {
+                archived = reaches;
+                uplink.log.noteCounted(shard, archived);
+                term.onStored().run();
+            }
+        }
+    }
+
+    private final Uplink uplink;
+    private final Term term;
+    private final Loop loop;
+    private final StoreCalls calls;
+    private final int shard;
+
+    /** Null until the first base is made, and again after the node's log was full. */
+    private @Nullable Chain chain;
+
+    private Base.@Nullable Name lastBase;
+    private long segmentsEnd = UNKNOWN;
+    private long archived = NOTHING;
+    private long nextBaseMs;
+    private boolean busy;
+
+    ShardUploader(Uplink uplink, Term term) {
+        this.uplink = uplink;
+        this.term = term;
+        loop = term.reactor().loop();
+        shard = term.shard();
+        calls = uplink.calls(loop, term.isOn());
+    }
+
+    @Override
+    public void add(LogItem item) {
+        if (uplink.log.isFull()) {
+            chain = null;
+        } else if (chain != null) {
+            uplink.log.add(shard, item, chain);
+        }
+    }
+
+    @Override
+    public void tick() {
+        if (busy) {
+            return;
+        }
+        if (segmentsEnd == UNKNOWN) {
+            busy = true;
+            whenPlaced(() -> findSegmentsEnd(this::goOnFrom));
+        } else if (historyEnd() >= Segment.limit(segmentsEnd, uplink.setting().segmentBytes())) {
+            busy = true;
+            uploadSegment();
+        } else if (isBaseDue()) {
+            busy = true;
+            uploadBase();
+        }
+    }
+
+    private void goOnFrom(long position) {
+        segmentsEnd = position;
+        busy = false;
+        term.guard().execute(this::tick);
+    }
+
+    /**
+     * A child's gate stays shut until the stored placement has the child. Its parent therefore gives no ids to a shard that
+     * a restore would leave out.
+     */
+    private void whenPlaced(Runnable then) {
+        if (!term.reactor().view().newest().splits().isAt(shard, Split.Stage.FILLING)) {
+            then.run();
+            return;
+        }
+        calls.list(uplink.epoch().placements(), listing -> {
+            List<Long> versions = Names.numbersIn(listing);
+            if (versions.isEmpty()) {
+                busy = false;
+                return;
+            }
+            calls.get(uplink.epoch().placement(versions.getLast()), found -> {
+                if (found.filter(this::hasShard).isPresent()) {
+                    then.run();
+                } else {
+                    busy = false;
+                }
+            });
+        });
+    }
+
+    private boolean hasShard(byte[] placement) {
+        return shard
+                < StoredPlacement.read(new Decoder(placement))
+                        .placement()
+                        .splits()
+                        .workingCount();
+    }
+
+    /** Where the first segment starts that the archive lacks. */
+    private void findSegmentsEnd(LongConsumer then) {
+        calls.list(uplink.names().history(shard), listing -> {
+            List<Segment.Name> segments = Segment.Name.allIn(listing, shard);
+            then.accept(
+                    segments.isEmpty() ? ShardFiles.START : segments.getLast().to());
+        });
+    }
+
+    private void uploadSegment() {
+        long from = segmentsEnd;
+        readHistory(Segment.limit(from, uplink.setting().segmentBytes()), segment -> {
+            String name = segment.name(shard).in(uplink.names());
+            long to = segment.to();
+            offReactor(segment::toBytes, content -> calls.putIfAbsent(name, content, () -> goOnFrom(to)));
+        });
+    }
+
+    /** An idle shard's base is written again too, so that it keeps no other shard's old log from being deleted. */
+    private boolean isBaseDue() {
+        if (historyEnd() < segmentsEnd || uplink.log.isFull()) {
+            // A successor has uploaded more than this replica has, or the store is behind.
+            return false;
+        }
+        return chain == null
+                || lastBase == null
+                || (loop.nowMs() >= nextBaseMs && !lastBase.log().equals(uplink.log.next()));
+    }
+
+    private void uploadBase() {
+        Snapshot snapshot = term.store().snapshot(term.machine());
+        Lineage lineage = term.store().log().lineage();
+        LogObject.Name log = uplink.log.next();
+        Base.Name name = new Base.Name(shard, snapshot.applied().index(), log);
+        Chain continued = chain == null ? new Chain(name.entry()) : chain;
+        chain = continued;
+        long madeMs = loop.nowMs();
+        readHistory(
+                snapshot.historyEnd(),
+                tail -> offReactor(
+                        new Base(lineage, snapshot.image(), tail)::toBytes,
+                        content -> calls.put(name.in(uplink.epoch()), content, () -> onBase(name, continued, madeMs))));
+    }
+
+    private void onBase(Base.Name name, Chain continued, long madeMs) {
+        lastBase = name;
+        nextBaseMs = loop.nowMs() + BASE_EVERY_MS - loop.random().nextLong(BASE_EVERY_MS / 5);
+        // No base named its log meanwhile, and such objects are in the end deleted.
+        if (continued.hasBase || loop.nowMs() - madeMs < BASE_EVERY_MS) {
+            continued.hasBase = true;
+            continued.count();
+        } else {
+            chain = null;
+        }
+        goOnFrom(segmentsEnd);
+    }
+
+    /** The records from the end of the segments to the first that reaches a position. If they are damaged, it starts anew. */
+    private void readHistory(long reach, Consumer<Segment> then) {
+        long from = segmentsEnd;
+        term.store().readRecords(from, reach, records -> {
+            if (records != null) {
+                then.accept(new Segment(from, records));
+            } else {
+                chain = chain != null && chain.hasBase ? chain : null;
+                busy = false;
+            }
+        });
+    }
+
+    private <T> void offReactor(Supplier<T> job, Consumer<T> then) {
+        uplink.worker.execute(() -> {
+            T result = job.get();
+            loop.execute(() -> then.accept(result));
+        });
+    }
+
+    private long historyEnd() {
+        return term.store().history().end();
+    }
+
+    @Override
+    public long archived() {
+        return archived;
+    }
+
+    @Override
+    public long historyLeft() {
+        return Math.max(0, historyEnd() - Math.max(ShardFiles.START, segmentsEnd));
+    }
+}

@@ -1,0 +1,118 @@
+package pay.tessaly.cluster.archive.upload;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.route.Backoff;
+
+/**
+ * Calls the store from one loop, and repeats each call until it succeeds under the {@link Lease} or is no longer wanted.
+ * One that is late is
+ * repeated beside the first, since a store's slowest answers are mostly bad luck.
+ */
+public final class StoreCalls {
+    private static final long FIRST_PATIENCE_MS = 100;
+    private static final long MAX_PATIENCE_MS = 10_000;
+    private static final int PATIENCE_GROWTH = 4;
+
+    /** A large object is given as much longer as it takes at 4 MB a second. */
+    private static final int BYTES_PER_MS = 4000;
+
+    private final Loop loop;
+    private final ObjectStore store;
+    private final BooleanSupplier wanted;
+    private final Lease lease;
+    private final Consumer<String> onFailure;
+
+    StoreCalls(Loop loop, ObjectStore store, BooleanSupplier wanted, Lease lease, Consumer<String> onFailure) {
+        this.loop = loop;
+        this.store = store;
+        this.wanted = wanted;
+        this.lease = lease;
+        this.onFailure = onFailure;
+    }
+
+    void put(String name, byte[] content, Runnable then) {
+        new Call<>(() -> store.put(name, content), content.length, _ -> then.run()).send();
+    }
+
+    /** An object that is there already counts as written. */
+    void putIfAbsent(String name, byte[] content, Runnable then) {
+        new Call<>(() -> store.putIfAbsent(name, content), content.length, _ -> then.run()).send();
+    }
+
+    public void get(String name, Consumer<Optional<byte[]>> then) {
+        new Call<>(() -> store.get(name), 0, then).send();
+    }
+
+    public void list(String folder, Consumer<List<String>> then) {
+        new Call<>(() -> store.list(folder), 0, then).send();
+    }
+
+    public void delete(String name, Runnable then) {
+        new Call<>(() -> store.delete(name), 0, _ -> then.run()).send();
+    }
+
+    /** Tries once. Only a store that has real folders has anything to do. */
+    public void dropFolder(String empty) {
+        var _ = store.delete(empty);
+    }
+
+    private final class Call<T> {
+        private final long transferMs;
+        private final long startedMs = loop.nowMs();
+        private final Consumer<T> then;
+
+        /** Null once it is over, so that a timer keeps no object in memory. */
+        private @Nullable Supplier<CompletableFuture<T>> request;
+
+        private long patienceMs = FIRST_PATIENCE_MS;
+        private int sends;
+
+        Call(Supplier<CompletableFuture<T>> request, int bytes, Consumer<T> then) {
+            this.request = request;
+            this.then = then;
+            transferMs = bytes / BYTES_PER_MS;
+        }
+
+        void send() {
+            if (request == null || !wanted.getAsBoolean()) {
+                return;
+            }
+            int number = ++sends;
+            // Each call that hangs holds a copy of its object, so only the lease's looks try a silent store.
+            if (!lease.isValid(loop.nowMs()) || lease.isSilent(loop.nowMs())) {
+                repeatAfter(FIRST_PATIENCE_MS, number);
+                return;
+            }
+            ObjectStore.then(request.get(), loop, this::succeed, failure -> {
+                onFailure.accept(String.valueOf(failure.getMessage()));
+                repeatAfter(Backoff.pauseMs(loop.nowMs() - startedMs, loop.random()), number);
+            });
+            repeatAfter(patienceMs + transferMs, number);
+            patienceMs = Math.min(MAX_PATIENCE_MS, patienceMs * PATIENCE_GROWTH);
+        }
+
+        private void repeatAfter(long delayMs, int number) {
+            loop.schedule(delayMs, () -> {
+                if (sends == number) {
+                    send();
+                }
+            });
+        }
+
+        /** A restore reads the archive once every lease is over, so it has whatever was stored under one. */
+        private void succeed(T result) {
+            if (request != null && wanted.getAsBoolean() && lease.isValid(loop.nowMs())) {
+                request = null;
+                then.accept(result);
+            }
+        }
+    }
+}

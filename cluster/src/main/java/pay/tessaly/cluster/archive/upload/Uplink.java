@@ -1,0 +1,135 @@
+package pay.tessaly.cluster.archive.upload;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/** What the leaders on one node share to write one epoch of the archive. Any reactor may use it. */
+public final class Uplink {
+    /** A shard that has waited this long for the store takes no new work. */
+    public static final long BEHIND_MS = 2000;
+
+    private static final String HEALTH_CHECK = "archive";
+    private static final long TICK_MS = 250;
+    private static final long FAILURE_SHOWN_MS = 10_000;
+
+    /**
+     * How far the archive is with a shard that this node leads.
+     *
+     * @param hasBase whether the store has a base of this term as leader, and so the history below it
+     * @param isCovered whether it has all that left the shard before its gate was shut
+     * @param historyLeft the bytes of history that lie in no segment yet
+     */
+    public record Progress(int shard, boolean hasBase, boolean isCovered, long lagMs, long historyLeft) {}
+
+    private record Failure(String why, long atMs) {}
+
+    final Executor worker;
+    final Lease lease;
+    final LogUploader log;
+    final Map<Integer, Progress> progress = new ConcurrentHashMap<>();
+    private final Reactor first;
+    private final ObjectStore store;
+    private final Names names;
+    private final Names.Epoch epoch;
+    private volatile ArchiveSetting setting;
+    private volatile @Nullable Failure lastFailure;
+    private volatile boolean closed;
+
+    Uplink(Host host, Reactor first, ArchiveSetting setting, long run) {
+        this.first = first;
+        this.setting = setting;
+        store = host.archives().apply(setting.url());
+        worker = host.workers().get();
+        names = new Names(setting.clusterId());
+        epoch = names.epoch(setting.epoch());
+        lease = new Lease(first.loop(), store, names, setting.url(), this::noteFailure);
+        log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting.url(), run);
+    }
+
+    void start() {
+        first.loop().execute(this::tick);
+    }
+
+    private void tick() {
+        if (closed) {
+            first.view().health().pass(HEALTH_CHECK);
+            return;
+        }
+        lease.tick();
+        String problem = problem(first.loop().nowMs());
+        if (problem.isEmpty()) {
+            first.view().health().pass(HEALTH_CHECK);
+        } else {
+            first.view().health().fail(HEALTH_CHECK, problem);
+        }
+        first.loop().schedule(TICK_MS, this::tick);
+    }
+
+    void follow(ArchiveSetting later) {
+        if (!later.equals(setting)) {
+            setting = later;
+            progress.clear();
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    /** Calls from one loop, which end when they are no longer wanted or the archive is turned off. */
+    public StoreCalls calls(Loop loop, BooleanSupplier wanted) {
+        return new StoreCalls(loop, store, () -> !closed && wanted.getAsBoolean(), lease, this::noteFailure);
+    }
+
+    private void noteFailure(String why) {
+        lastFailure = new Failure(why, first.loop().nowMs());
+    }
+
+    /** Why this node can't write to the store just now, or empty. */
+    public String problem(long nowMs) {
+        if (lease.isSilent(nowMs) || log.waitedMs(nowMs) > BEHIND_MS) {
+            Failure last = lastFailure;
+            return last != null && nowMs - last.atMs < FAILURE_SHOWN_MS
+                    ? last.why
+                    : "the archive's store is slow, or doesn't answer";
+        }
+        return "";
+    }
+
+    /** How long the oldest entry on this node has waited, or the store has been silent. */
+    public long lagMs(long nowMs) {
+        return progress.values().stream()
+                .mapToLong(Progress::lagMs)
+                .reduce(lease.isSilent(nowMs) ? lease.ageMs(nowMs) : 0, Math::max);
+    }
+
+    public List<Progress> progress() {
+        return List.copyOf(progress.values());
+    }
+
+    public boolean holdsLease(long nowMs) {
+        return lease.isValid(nowMs);
+    }
+
+    public ArchiveSetting setting() {
+        return setting;
+    }
+
+    public Names names() {
+        return names;
+    }
+
+    public Names.Epoch epoch() {
+        return epoch;
+    }
+}

@@ -1,0 +1,44 @@
+package pay.tessaly.cluster.statemachine;
+
+import java.util.function.Consumer;
+import pay.tessaly.cluster.route.Answer;
+
+/**
+ * Keeps what a leader has applied from leaving its shard until the archive has it, so that a restore takes back nothing
+ * that anyone has seen. Answers pass it by themselves. A role must ask it before it tells anyone else, such as another
+ * shard. Without an archive it is open, and everything passes at once.
+ */
+public interface Gate {
+    /** For what rests only on earlier terms as leader. */
+    long NO_ENTRY = 0;
+
+    /** The way back to a caller. Its plain {@code accept} waits for all that is applied. */
+    interface Reply extends Consumer<Answer> {
+        void accept(Answer answer, long restsOnEntry);
+    }
+
+    /** Gives an answer that shows nothing of the entries after this one, and so needn't wait for those. */
+    static void answer(Consumer<Answer> reply, Answer answer, long restsOnEntry) {
+        if (reply instanceof Reply gated) {
+            gated.accept(answer, restsOnEntry);
+        } else {
+            reply.accept(answer);
+        }
+    }
+
+    /** The index of the last entry that was applied, or that is being applied. */
+    long applied();
+
+    boolean hasPassed(long entry);
+
+    /** Runs the task at once if the entry has passed, and never if the term as leader ends first. */
+    void whenArchived(long entry, Runnable task);
+
+    /** The same, for all that is applied. */
+    default void whenArchived(Runnable task) {
+        whenArchived(applied(), task);
+    }
+
+    /** Whether the store is so slow, or silent, that no new work should start. */
+    boolean isBehind();
+}
