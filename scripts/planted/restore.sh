@@ -4,7 +4,7 @@
 # Backup and restore.
 plant no-backup-hold restore backup/BackupBarrier 'return !holds.isEmpty();' 'return false;'
 plant copy-acts-unpromoted promotion backup/RestoredSettings 'for (Intake kind : Intake.values())' 'for (Intake kind : new Intake[] {Intake.PAYOUTS, Intake.REFUNDS})'
-plant webhook-after-restore promotion events/WebhookSuspension '!isSuspended(webhook, placement) &&' ''
+plant webhook-after-restore promotion events/WebhookSuspension '!isSuspended(webhook, placement)' true
 plant lost-cursor promotion api/Cursor 'survives.test(this, point)' true
 plant reversal-before-void faults gateway/InFlightCall 'dispatcher.waitsForVoid(call.ref())' false
 plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.gather.ShardSurvey;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.metrics.Meters;
@@ -64,6 +65,9 @@ public final class Api {
         }
         if (access != Route.Access.OPEN && access != Route.Access.SETUP && !node.isFounded()) {
             throw Problem.unavailable(node.whyNotReady());
+        }
+        if (access == Route.Access.CHECKOUT && !exchange.isRead() && StandbySetting.isOn(exchange.placement())) {
+            throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
         }
         // A callback tells of a fact, which is never out of date.
         if (!exchange.isRead() && access != Route.Access.GATEWAY && wakefulness.hasJustWoken()) {

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.recovery.RecoveryStage;
 
 /**
@@ -46,6 +47,8 @@ public final class WebhookSuspension {
     }
 
     static boolean maySend(Webhook webhook, Placement placement) {
-        return !isSuspended(webhook, placement) && RecoveryStage.of(placement) != RecoveryStage.STANDBY;
+        return !isSuspended(webhook, placement)
+                && RecoveryStage.of(placement) != RecoveryStage.STANDBY
+                && !StandbySetting.isOn(placement);
     }
 }

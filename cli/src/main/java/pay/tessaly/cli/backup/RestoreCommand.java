@@ -37,7 +37,7 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try {
             Restore restore = new Restore(backup);
-            Placement placement = restore.into(folder, nodes);
+            Placement placement = restore.into(new NodeFolders(folder, nodes));
             System.out.printf(
                     "Restored cluster %s as of %s.%n",
                     placement.clusterName(),

@@ -54,6 +54,6 @@ class RestoreTest {
     }
 
     private void restore() throws IOException {
-        new Restore(folder.resolve("latest")).into(folder.resolve("restored"), Map.of());
+        new Restore(folder.resolve("latest")).into(new NodeFolders(folder.resolve("restored"), Map.of()));
     }
 }

@@ -10,6 +10,7 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.store.ShardFiles;
 
 /**
@@ -19,7 +20,10 @@ import pay.tessaly.cluster.store.ShardFiles;
 public final class Refounding {
     private final Placement placement;
 
-    /** @throws IllegalArgumentException if these members can't hold the shards */
+    /**
+     * @param addedSettings they go over the old ones, of which only the mark of a standby is left out
+     * @throws IllegalArgumentException if these members can't hold the shards
+     */
     public Refounding(Placement old, long clusterId, List<Member> members, Map<String, String> addedSettings) {
         Founding founding = new Founding(
                 Shard.MIN_REPLICAS,
@@ -37,6 +41,7 @@ public final class Refounding {
             throw new IllegalArgumentException(obstacle);
         }
         Map<String, String> settings = new TreeMap<>(old.settings());
+        settings.remove(StandbySetting.NAME);
         settings.putAll(addedSettings);
         settings.put(Placement.NAME_SETTING, old.clusterName());
         old.splits().all().stream()

@@ -14,7 +14,7 @@ import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.QuorumMark;
 
 /** Commands that commit as one log entry, after the leader's time of day, and the callers who wait for them. */
-final class Batch {
+public final class Batch {
     private static final int FULL_BYTES = 256 << 10;
 
     final long startedMs;
@@ -43,6 +43,11 @@ final class Batch {
 
     void answerAll(Answer answer) {
         replies.stream().filter(Objects::nonNull).forEach(reply -> reply.accept(answer));
+    }
+
+    /** Applies a log entry that nobody waits for. */
+    public static void replay(byte[] sealed, StateMachine stateMachine) {
+        apply(sealed, stateMachine, null);
     }
 
     /** @param own the batch that these bytes were sealed from, if this replica did that and still leads */

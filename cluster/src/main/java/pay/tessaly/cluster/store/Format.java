@@ -22,7 +22,9 @@ public enum Format {
     RUN,
     LOG_SUMMARY,
     COPY_ID,
-    LAST_TIME;
+    LAST_TIME,
+    /** How far a restore from an archive has come with a shard. */
+    RESTORE;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

@@ -42,6 +42,11 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
         } finally {
             file.close();
         }
+        writeImage(image, historyEnd);
+    }
+
+    /** Beside a history that is there already. */
+    public void writeImage(byte[] image, long historyEnd) {
         LogState log = new LogState();
         log.term = 1;
         log.filledAssignment = assignment;

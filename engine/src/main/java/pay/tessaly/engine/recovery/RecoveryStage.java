@@ -53,6 +53,11 @@ public enum RecoveryStage {
         return Long.toString(placement.clusterId()).equals(placement.settings().get(OUTWAITED));
     }
 
+    /** The settings with which a cluster that takes this one's place, and has lost nothing, goes on where it was. */
+    public static Map<String, String> carriedOver(Placement old, long newClusterId) {
+        return hasOutwaited(old) ? Map.of(OUTWAITED, Long.toString(newClusterId)) : Map.of();
+    }
+
     public static boolean isOwnPause(Map<String, String> settings, String name) {
         return settings.getOrDefault(name, "").startsWith(PAUSE);
     }

@@ -1,6 +1,8 @@
 package pay.tessaly.engine.recovery;
 
 import java.util.function.Consumer;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.http.Request;
@@ -33,6 +35,7 @@ public final class Standby {
     }
 
     private static boolean isOn(Reactor reactor) {
-        return !RecoveryStage.of(reactor.view().placement()).hasResumed();
+        Placement placement = reactor.view().placement();
+        return StandbySetting.isOn(placement) || !RecoveryStage.of(placement).hasResumed();
     }
 }

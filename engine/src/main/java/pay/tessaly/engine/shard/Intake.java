@@ -2,6 +2,7 @@ package pay.tessaly.engine.shard;
 
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.saga.Saga;
 
@@ -18,7 +19,7 @@ public enum Intake {
     }
 
     public boolean isPaused(Placement placement) {
-        return placement.settings().containsKey(setting);
+        return placement.settings().containsKey(setting) || StandbySetting.isOn(placement);
     }
 
     public static Intake of(Shard shard, String sagaKey) {

@@ -100,6 +100,16 @@ public final class Outbox implements Encodable {
         return queues.get(ledgerShard).acknowledged;
     }
 
+    /** The number of the newest entry. */
+    public long made(int ledgerShard) {
+        return acknowledged(ledgerShard) + queues.get(ledgerShard).entries.size();
+    }
+
+    /** The entries up to this number are in the parent's stream. */
+    public long sharedUpTo(int ledgerShard) {
+        return queues.get(ledgerShard).sharedUpTo;
+    }
+
     public int ledgerShards() {
         return queues.size();
     }

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
  * <pre>
  * CLUSTER/opened                               {@link Mark}: shows a node that it has the right store
  * CLUSTER/sealed                               {@link Mark}: the cluster was replaced
+ * CLUSTER/successor                            {@link Mark}: the cluster that was promoted in its place
+ * CLUSTER/predecessor                          {@link Mark}: the cluster that it was restored from
  * CLUSTER/history/SHARD/FROM-TO                {@link Segment}
  * CLUSTER/epochs/EPOCH/placement/VERSION       {@link StoredPlacement}
  * CLUSTER/epochs/EPOCH/base/SHARD/ENTRY-N-RUN  {@link Base}
@@ -57,6 +59,14 @@ public record Names(long clusterId) {
 
     public String sealed() {
         return root() + "/sealed";
+    }
+
+    public String successor() {
+        return root() + "/successor";
+    }
+
+    public String predecessor() {
+        return root() + "/predecessor";
     }
 
     /** For an object that only tests the store, and is deleted at once. */

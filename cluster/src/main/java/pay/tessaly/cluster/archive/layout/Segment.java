@@ -31,6 +31,11 @@ public record Segment(long from, byte[] records) implements Encodable {
         return (from / segmentBytes + 1) * segmentBytes;
     }
 
+    /** A restored cluster's first segment has no records. It stands for its {@link Names#predecessor}'s, as far as its name says. */
+    public boolean isInherited() {
+        return records.length == 0;
+    }
+
     public long to() {
         return from + records.length;
     }

@@ -1,0 +1,31 @@
+package pay.tessaly.cluster.placement;
+
+import java.util.OptionalLong;
+
+/**
+ * Marks a cluster that was restored from an archive, and isn't promoted. Its shards' leaders never hold a lease, so they
+ * act on nothing outside the cluster, and time nothing out. Since V0_5.
+ */
+public final class StandbySetting {
+    public static final String NAME = "standby";
+
+    /** The value for a cluster that can never be promoted. */
+    public static final String DRILL = "drill";
+
+    private StandbySetting() {}
+
+    public static boolean isOn(Placement placement) {
+        return placement.settings().containsKey(NAME);
+    }
+
+    /** The value for a cluster that may take this sealed one's place. */
+    public static String succeeding(long clusterId) {
+        return Long.toString(clusterId);
+    }
+
+    /** Empty for a drill, and for a live cluster. */
+    public static OptionalLong predecessor(Placement placement) {
+        String value = placement.settings().getOrDefault(NAME, DRILL);
+        return value.equals(DRILL) ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(value));
+    }
+}

@@ -1,0 +1,145 @@
+package pay.tessaly.cluster.restore;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import pay.tessaly.cluster.archive.layout.Base;
+import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.archive.layout.Mark;
+import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.archive.layout.Segment;
+import pay.tessaly.cluster.archive.layout.StoredPlacement;
+import pay.tessaly.cluster.store.ShardFiles;
+
+/** What a store has of one cluster, in its newest epoch. The cluster may still be adding to it. */
+public final class ArchivedCluster {
+    private static final int SEGMENTS_AHEAD = 3;
+
+    private final BlockingStore store;
+    private final Names names;
+    private final Names.Epoch epoch;
+
+    private ArchivedCluster(BlockingStore store, Names names, Names.Epoch epoch) {
+        this.store = store;
+        this.names = names;
+        this.epoch = epoch;
+    }
+
+    /** Empty if it has stored no placement yet. */
+    static Optional<ArchivedCluster> find(BlockingStore store, Names names) {
+        return Names.numbersIn(store.list(names.epochs())).reversed().stream()
+                .map(names::epoch)
+                .filter(epoch ->
+                        !Names.numbersIn(store.list(epoch.placements())).isEmpty())
+                .findFirst()
+                .map(epoch -> new ArchivedCluster(store, names, epoch));
+    }
+
+    public Names names() {
+        return names;
+    }
+
+    BlockingStore store() {
+        return store;
+    }
+
+    Names.Epoch epoch() {
+        return epoch;
+    }
+
+    /** The newest. */
+    public StoredPlacement placement() {
+        return last(Names.numbersIn(store.list(epoch.placements())))
+                .map(version -> store.get(epoch.placement(version), StoredPlacement::read))
+                .orElseThrow(() -> BlockingStore.missing(epoch.placements()));
+    }
+
+    Optional<Base.Name> newestBase(int shard) {
+        return last(Base.Name.allIn(store.list(epoch.bases(shard)), shard));
+    }
+
+    /** -1 if the run has no object. */
+    long lastObjectOf(long run) {
+        for (long page : Names.numbersIn(store.list(epoch.pages(run))).reversed()) {
+            Optional<Long> last = last(Names.numbersIn(store.list(epoch.page(run, page))));
+            if (last.isPresent()) {
+                return last.get();
+            }
+        }
+        return -1;
+    }
+
+    /** By shard, the last entry that any node has noted as stored. A replay that falls short of it lacks an object. */
+    Map<Integer, Long> entriesReliedOn() {
+        Map<Integer, Long> entries = new HashMap<>();
+        for (long run : Names.numbersIn(store.list(epoch.runs()))) {
+            long last = lastObjectOf(run);
+            if (last >= 0) {
+                store.find(new LogObject.Name(run, last).in(epoch), LogObject::read)
+                        .ifPresent(object ->
+                                object.counted().forEach(each -> entries.merge(each.shard(), each.entry(), Math::max)));
+            }
+        }
+        return entries;
+    }
+
+    /** Gives the segments that cover a stretch of a shard's history, in order. The first may start earlier. */
+    void readHistory(int shard, long from, long upTo, Consumer<Segment> sink) {
+        readHistory(names, shard, from, upTo, sink);
+    }
+
+    private void readHistory(Names owner, int shard, long from, long upTo, Consumer<Segment> sink) {
+        List<Segment.Name> segments = unbrokenSegments(owner, shard, from, upTo);
+        long reached = segments.isEmpty() ? from : segments.getLast().to();
+        if (reached < upTo) {
+            throw new RestoreException("the object in " + owner.history(shard) + " that holds byte " + reached
+                    + " of the shard's history is missing from the archive");
+        }
+        ArrayDeque<Supplier<Optional<Segment>>> ahead = new ArrayDeque<>();
+        Iterator<Segment.Name> unasked = segments.iterator();
+        for (Segment.Name name : segments) {
+            while (unasked.hasNext() && ahead.size() < SEGMENTS_AHEAD) {
+                ahead.add(store.prefetch(unasked.next().in(owner), Segment::read));
+            }
+            Segment segment = ahead.remove().get().orElseThrow(() -> BlockingStore.missing(name.in(owner)));
+            if (segment.isInherited()) {
+                Names predecessor =
+                        new Names(store.get(owner.predecessor(), Mark::read).by());
+                readHistory(predecessor, shard, Math.max(from, name.from()), Math.min(upTo, name.to()), sink);
+            } else {
+                sink.accept(segment);
+            }
+        }
+    }
+
+    /** How far whole segments cover a shard's history, without passing this position. */
+    long segmentsEnd(int shard, long limit) {
+        return unbrokenSegments(names, shard, ShardFiles.START, limit).stream()
+                .mapToLong(Segment.Name::to)
+                .filter(to -> to <= limit)
+                .max()
+                .orElse(ShardFiles.START);
+    }
+
+    private List<Segment.Name> unbrokenSegments(Names owner, int shard, long from, long upTo) {
+        List<Segment.Name> chain = new ArrayList<>();
+        long reached = from;
+        for (Segment.Name name : Segment.Name.allIn(store.list(owner.history(shard)), shard)) {
+            if (reached < upTo && name.from() <= reached && name.to() > reached) {
+                chain.add(name);
+                reached = name.to();
+            }
+        }
+        return chain;
+    }
+
+    private static <T> Optional<T> last(List<T> items) {
+        return items.isEmpty() ? Optional.empty() : Optional.of(items.getLast());
+    }
+}

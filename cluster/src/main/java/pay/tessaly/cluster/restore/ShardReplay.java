@@ -1,0 +1,191 @@
+package pay.tessaly.cluster.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.archive.layout.Base;
+import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.Batch;
+import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.cluster.store.Format;
+import pay.tessaly.cluster.store.OfflineHistory;
+import pay.tessaly.cluster.store.ShardFiles;
+
+/** One shard, replayed in a work folder. It goes on from where the last replay in that folder was saved. */
+public final class ShardReplay<M extends StateMachine> implements AutoCloseable {
+    /** How much history may have its keys in memory, or be fetched again after a failure. */
+    private static final long STEP_BYTES = 64 << 20;
+
+    private final ArchivedCluster cluster;
+    private final Disk disk;
+    private final Shard shard;
+    private final Function<ShardHistory, M> machines;
+    private final OfflineHistory files;
+    private @Nullable ShardHistory history;
+    private @Nullable M machine;
+    private long entry;
+    private long indexedUpTo;
+
+    /** Null for a shard that has no base. */
+    private LogObject.@Nullable Name nextObject;
+
+    /** @param machines makes the shard's empty state machine */
+    ShardReplay(ArchivedCluster cluster, Disk disk, Shard shard, Function<ShardHistory, M> machines) {
+        this.cluster = cluster;
+        this.disk = disk;
+        this.shard = shard;
+        this.machines = machines;
+        if (fetchedUpTo() == ShardFiles.START) {
+            disk.delete(OfflineHistory.folderOf(shard.id()));
+        }
+        files = new OfflineHistory(disk, shard.id());
+    }
+
+    public Shard shard() {
+        return shard;
+    }
+
+    public M machine() {
+        return requireNonNull(machine);
+    }
+
+    public long historyEnd() {
+        return requireNonNull(history).end();
+    }
+
+    /** Whether the archive has nothing of it. It is then empty. */
+    public boolean lacksBase() {
+        return nextObject == null;
+    }
+
+    long entry() {
+        return entry;
+    }
+
+    LogObject.@Nullable Name nextObject() {
+        return nextObject;
+    }
+
+    /** Takes the newest base, unless the saved replay has passed it in the same log. */
+    void load() {
+        Optional<Base.Name> newest = cluster.newestBase(shard.id());
+        if (newest.isEmpty()) {
+            open(ShardFiles.START);
+        } else if (!loadSaved(newest.get())) {
+            load(newest.get());
+        }
+    }
+
+    private boolean loadSaved(Base.Name newest) {
+        Decoder in = Format.RESTORE.read(disk, file("replayed"));
+        if (in == null || !in.text().equals(cluster.epoch().root())) {
+            return false;
+        }
+        entry = in.number();
+        var next = new LogObject.Name(in.number(), in.number());
+        if (entry < newest.entry() || next.run() != newest.log().run()) {
+            return false;
+        }
+        nextObject = next.number() < newest.log().number() ? newest.log() : next;
+        open(in.number()).load(in);
+        return true;
+    }
+
+    private void load(Base.Name name) {
+        Base base = cluster.store().get(name.in(cluster.epoch()), Base::read);
+        cluster.readHistory(
+                shard.id(),
+                /* from= */ fetchedUpTo(),
+                /* upTo= */ base.tail().from(),
+                segment -> {
+                    files.write(segment.from(), segment.records());
+                    if (segment.from() / STEP_BYTES < segment.to() / STEP_BYTES) {
+                        saveFetched(segment.to());
+                    }
+                });
+        files.write(base.tail().from(), base.tail().records());
+        entry = name.entry();
+        nextObject = name.log();
+        open(base.historyEnd()).load(new Decoder(base.image()));
+    }
+
+    private M open(long historyEnd) {
+        history = files.openAt(historyEnd);
+        indexedUpTo = historyEnd;
+        machine = machines.apply(history);
+        return machine;
+    }
+
+    /** Leaders' logs overlap, and one may skip entries that a later base has. So only the very next entry counts. */
+    boolean apply(LogObject.Entry archived) {
+        if (archived.item().position().index() != entry + 1) {
+            return false;
+        }
+        CorruptException.haltOnFailure(
+                "apply entry " + (entry + 1) + " of shard " + shard.id(),
+                () -> Batch.replay(archived.item().batch(), machine()));
+        entry++;
+        return true;
+    }
+
+    /** Every object before this one has been applied. */
+    void reached(LogObject.Name object) {
+        nextObject = object.number() > requireNonNull(nextObject).number() ? object : nextObject;
+        if (historyEnd() - indexedUpTo >= STEP_BYTES) {
+            save();
+        }
+    }
+
+    /** For the next replay. Nothing but the archive's entries may have been applied. */
+    void save() {
+        if (nextObject != null) {
+            saveFetched(historyEnd());
+            Encoder out = new Encoder().text(cluster.epoch().root()).number(entry);
+            machine()
+                    .write(out.number(nextObject.run())
+                            .number(nextObject.number())
+                            .number(historyEnd()));
+            Format.RESTORE.write(disk, file("replayed"), out);
+            files.index();
+            indexedUpTo = historyEnd();
+        }
+    }
+
+    /** Another cluster's history differs from some position on, even if it is a predecessor's. */
+    private long fetchedUpTo() {
+        Decoder in = Format.RESTORE.read(disk, file("fetched"));
+        return in != null && in.number() == cluster.names().clusterId() ? in.number() : ShardFiles.START;
+    }
+
+    private void saveFetched(long upTo) {
+        files.sync();
+        Format.RESTORE.write(
+                disk,
+                file("fetched"),
+                new Encoder().number(cluster.names().clusterId()).number(upTo));
+    }
+
+    /** Leaves the shard, as it is now, in the work folder in a backup's form. */
+    public void finish() {
+        byte[] image = machine().toBytes();
+        files.sync();
+        new ShardFiles(disk, shard.id()).writeImage(image, historyEnd());
+    }
+
+    private String file(String name) {
+        return OfflineHistory.folderOf(shard.id()) + '/' + name;
+    }
+
+    @Override
+    public void close() {
+        files.close();
+    }
+}
