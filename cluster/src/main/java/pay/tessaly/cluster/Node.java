@@ -16,6 +16,8 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.archive.control.ArchiveControl;
+import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.directory.Directory;
 import pay.tessaly.cluster.directory.Founding;
@@ -74,6 +76,7 @@ public final class Node {
     private final SlownessChecks slowness;
     private final Readiness readiness;
     private final ScatterGather scatterGather;
+    private final ArchiveControl archive;
     private final Replicas.Shared shared;
     private final Set<String> turnedAway = ConcurrentHashMap.newKeySet();
 
@@ -118,8 +121,17 @@ public final class Node {
                         splittable,
                         placement -> reactors.getFirst().loop().execute(() -> membership.offer(placement)))
                 : stateMachines.create(reactor, shard, history);
+        Archiver archiver = new Archiver(host, reactors.getFirst());
+        archive = new ArchiveControl(config, host, reactors.getFirst(), archiver, scatterGather);
         shared = new Replicas.Shared(
-                self.name(), config.lossConsent(), storage, all, new Semaphore(MAX_IMPORTS), departure, lineage);
+                self.name(),
+                config.lossConsent(),
+                storage,
+                all,
+                new Semaphore(MAX_IMPORTS),
+                departure,
+                lineage,
+                archiver);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
     }
 
@@ -129,7 +141,10 @@ public final class Node {
         first.execute(lineage::start);
         first.execute(membership::start);
         slowness.start();
-        first.execute(() -> first.every(DISK_CHECK_MS, this::checkDisk));
+        first.execute(() -> first.every(DISK_CHECK_MS, () -> {
+            checkDisk();
+            archive.tick();
+        }));
         first.execute(() -> first.every(DISK_CHECK_MS, () -> {
             if (clock.isConfirmed() && isFounded()) {
                 lastTime.saveIfDue(first.wallMs());
@@ -337,6 +352,10 @@ public final class Node {
 
     public ClusterClock clock() {
         return clock;
+    }
+
+    public ArchiveControl archive() {
+        return archive;
     }
 
     public DamageCounts damage() {

@@ -1,5 +1,6 @@
 package pay.tessaly.api.operations;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,7 +43,8 @@ public final class ClusterRoutes {
     }
 
     public List<Route> routes() {
-        return List.of(
+        List<Route> routes = new ArrayList<>(new ArchiveRoutes(node.archive()).routes());
+        routes.addAll(List.of(
                 new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init),
                 new Route("GET", "/v1/cluster", Route.Access.READ, this::status),
                 LeaderZoneRoutes.SET,
@@ -69,7 +71,8 @@ public final class ClusterRoutes {
                         "DELETE",
                         "/v1/cluster/nodes/{name}",
                         Route.Access.ADMIN,
-                        exchange -> setState(exchange, Member.State.REMOVED)));
+                        exchange -> setState(exchange, Member.State.REMOVED))));
+        return routes;
     }
 
     private void init(Exchange exchange) {

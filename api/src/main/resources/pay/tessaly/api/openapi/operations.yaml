@@ -30,6 +30,23 @@ calls:
     summary: The nodes, and where each shard is
     description: It answers while the directory is down too.
     answers: {200: Cluster}
+  GET /v1/cluster/archive:
+    operationId: getArchive
+    summary: The archive's state and lag
+    answers: {200: Archive}
+  PUT /v1/cluster/archive:
+    operationId: enableArchive
+    summary: Turn the archive on
+    description: >-
+      Every member first tests the store, and one that can't use it brings 422 `unusable_store`. The old history is then
+      uploaded while payments go on. The cluster is protected once `state` is `on` and `shards_left` is empty.
+    body: ArchiveRequest
+    answers: {200: Archive}
+  DELETE /v1/cluster/archive:
+    operationId: cancelArchive
+    summary: Give up turning the archive on
+    description: One that is `on` gets 409 `archive_in_use`.
+    answers: {200: Archive}
   PUT /v1/cluster/leader-zone:
     operationId: setLeaderZone
     summary: Keep the leaders in one zone
@@ -305,6 +322,31 @@ schemas:
     required: [now]
     properties:
       now: {$ref: Time}
+  ArchiveRequest:
+    type: object
+    required: [url]
+    properties:
+      url: {type: string, minLength: 1, maxLength: 1024, description: The full path of a folder that all nodes share.}
+  Archive:
+    type: object
+    required: [state]
+    properties:
+      state:
+        type: string
+        enum: ['off', copying, closing, 'on']
+        description: Nothing waits for the store while it is `copying`. The other fields are absent while it is `off`.
+      url: {type: string}
+      lag_ms: {type: integer, minimum: 0, description: 'How long the oldest entry has waited, or the store has been silent.'}
+      history_left_bytes: {type: integer, minimum: 0, description: Old history that is still to be uploaded.}
+      shards_left: {type: array, items: {type: integer}, description: Shards that have no leader or whose leader has yet to catch the archive up.}
+      nodes_left: {type: array, items: {$ref: Id}, description: Members that are down or have yet to hear of this state.}
+      problems: {type: array, items: {$ref: ArchiveProblem}}
+  ArchiveProblem:
+    type: object
+    required: [node, detail]
+    properties:
+      node: {$ref: Id}
+      detail: {type: string}
   LeaderZoneRequest:
     type: object
     required: [zone]

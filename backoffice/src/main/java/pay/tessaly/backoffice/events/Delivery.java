@@ -84,6 +84,11 @@ public final class Delivery {
     private final Set<Long> open = new TreeSet<>();
 
     private long next;
+
+    /** The events before this position can be sent. A restore could give later ones' ids to other events. */
+    private long archivedEnd;
+
+    private boolean awaitsArchive;
     /** Where the present pass through the backlog has got to. */
     private long retryFrom;
 
@@ -153,9 +158,26 @@ public final class Delivery {
 
     /** Returns whether the history has more. */
     private boolean takeNew() {
+        noteEnd();
         // Only a restore puts the history back to before a position. At least once allows starting over.
-        next = next == history.end() ? next : Math.max(0, take(new Backlog.Span(next, Long.MAX_VALUE), Lane.NEW));
-        return next < history.end();
+        if (next < archivedEnd || next > history.end()) {
+            next = Math.max(0, take(new Backlog.Span(next, archivedEnd), Lane.NEW));
+        }
+        return next < archivedEnd;
+    }
+
+    private void noteEnd() {
+        long end = history.end();
+        if (leader.gate().hasPassed(leader.gate().applied())) {
+            archivedEnd = end;
+        } else if (!awaitsArchive && archivedEnd < end) {
+            awaitsArchive = true;
+            leader.gate().whenArchived(() -> {
+                awaitsArchive = false;
+                archivedEnd = Math.max(archivedEnd, end);
+                proceedSoon();
+            });
+        }
     }
 
     /** Returns whether the pass goes on. */

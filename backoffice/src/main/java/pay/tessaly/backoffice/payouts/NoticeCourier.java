@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
@@ -18,14 +19,16 @@ import pay.tessaly.money.ledger.LedgerCommand;
 /** Takes the home shard's notices to each ledger shard in order, and at that shard's own pace: one that is down holds up no other. */
 final class NoticeCourier {
     private final Reactor reactor;
+    private final Gate gate;
     private final Notices notices;
     private final Consumer<FinanceCommand> propose;
     private final Map<Integer, Long> takenByShard = new HashMap<>();
     private final Set<Integer> asked = new HashSet<>();
     private long proposed;
 
-    NoticeCourier(Reactor reactor, Notices notices, Consumer<FinanceCommand> propose) {
+    NoticeCourier(Reactor reactor, Gate gate, Notices notices, Consumer<FinanceCommand> propose) {
         this.reactor = reactor;
+        this.gate = gate;
         this.notices = notices;
         this.propose = propose;
     }
@@ -45,7 +48,8 @@ final class NoticeCourier {
                 List<FinanceCommand> lacking = notices.after(taken).stream()
                         .filter(notice -> concerns(notice, shard, placement))
                         .toList();
-                send(shard.id(), new FinanceCommand.Notify(lacking), notices.last());
+                long upTo = notices.last();
+                gate.whenArchived(() -> send(shard.id(), new FinanceCommand.Notify(lacking), upTo));
             }
         }
         while (proposed < takenByAll) {

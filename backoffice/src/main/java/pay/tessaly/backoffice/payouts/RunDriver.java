@@ -55,7 +55,7 @@ public final class RunDriver {
         this.leader = leader;
         this.finance = finance;
         this.takeSpare = takeSpare;
-        courier = new NoticeCourier(reactor, finance.notices(), this::propose);
+        courier = new NoticeCourier(reactor, leader.gate(), finance.notices(), this::propose);
     }
 
     public void tick() {

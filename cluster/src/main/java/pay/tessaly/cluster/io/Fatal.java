@@ -2,17 +2,24 @@ package pay.tessaly.cluster.io;
 
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.host.Dismissal;
 
 /** Stops the process at once. After a bug or a failed fsync, memory and disk can't be trusted to agree. */
 public final class Fatal {
     private static final Logger LOG = LoggerFactory.getLogger(Fatal.class);
     private static final int EXIT_CODE = 70;
 
+    /** Tells a supervisor that starting it again is of no use. */
+    private static final int DISMISSED_EXIT_CODE = 78;
+
     private Fatal() {}
 
     public static void runOrHalt(Runnable task) {
         try {
             task.run();
+        } catch (Dismissal dismissal) {
+            LOG.error(dismissal.getMessage());
+            Runtime.getRuntime().halt(DISMISSED_EXIT_CODE);
         } catch (RuntimeException | Error failure) {
             LOG.error("the node stops, and will recover from its disk and its peers when it is started again", failure);
             Runtime.getRuntime().halt(EXIT_CODE);

@@ -12,6 +12,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
@@ -19,6 +20,7 @@ import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Oversized;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -57,6 +59,7 @@ final class ProposalBatcher implements Leader {
     private final Consensus consensus;
     private final BooleanSupplier lacksRoom;
     private final Executor guard;
+    private final ArchiveGate gate;
     private final Encodable machine;
     private final LeaderRole leaderRole;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
@@ -90,10 +93,12 @@ final class ProposalBatcher implements Leader {
             BooleanSupplier lacksRoom,
             StateMachine stateMachine,
             Executor guard,
+            ArchiveGate gate,
             long firstEntry) {
         this.firstEntry = firstEntry;
         lastEntry = firstEntry;
         this.guard = guard;
+        this.gate = gate;
         machine = stateMachine;
         loop = reactor.loop();
         view = reactor.view();
@@ -111,7 +116,7 @@ final class ProposalBatcher implements Leader {
      * from its arriving later, and one search of the index after another costs far less than each with cold caches.
      */
     void write(Decoder command, Consumer<Answer> reply) {
-        unscreened.add(new Write(command, reply, loop.nowMs()));
+        unscreened.add(new Write(command, gate.forWrite(reply), loop.nowMs()));
         if (unscreened.size() >= MAX_UNSCREENED) {
             screenAll();
         }
@@ -132,7 +137,10 @@ final class ProposalBatcher implements Leader {
         write.command.fork().copyRest(logged.clear());
         Answer early = batches.size() >= MAX_QUEUED_BATCHES
                 ? Answer.overloaded("the shard's queue of writes is full")
-                : leaderRole.screen(write.command, logged);
+                : gate.refusal();
+        if (early == null) {
+            early = leaderRole.screen(write.command, logged);
+        }
         if (early == null) {
             enqueue(logged, write.reply, write.arrivedMs);
         } else {
@@ -143,7 +151,7 @@ final class ProposalBatcher implements Leader {
     void read(Decoder query, Consumer<Answer> reply) {
         if (reads.size() < MAX_QUEUED_READS) {
             calls++;
-            reads.add(new Read(query, reply));
+            reads.add(new Read(query, gate.forRead(reply)));
             sendSoon();
         } else {
             reply.accept(Answer.overloaded("the shard's queue of reads is full"));
@@ -262,6 +270,7 @@ final class ProposalBatcher implements Leader {
     /** While a spell lasts, the only entries that commit are its own, in the order of their rounds. */
     void apply(LogItem item, StateMachine stateMachine) {
         lastEntry = item.position().index();
+        gate.add(item);
         Round round = committing.element();
         renewLease(round);
         lastCommitTookMs = loop.nowMs() - round.sentMs;
@@ -318,6 +327,7 @@ final class ProposalBatcher implements Leader {
             countedSinceMs = loop.nowMs();
         }
         renewBesideSlowRounds();
+        gate.tick();
         leaderRole.tick();
         sendSoon();
     }
@@ -351,6 +361,7 @@ final class ProposalBatcher implements Leader {
 
     void end(int nextLeader) {
         ended = true;
+        gate.end();
         leaderRole.end();
         Answer elsewhere = new Answer.NotLeader(nextLeader);
         for (Round round : committing) {
@@ -367,7 +378,12 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public boolean holdsLease() {
-        return !ended && loop.nowMs() - confirmedMs < Consensus.LEASE_MS;
+        return !ended && loop.nowMs() - confirmedMs < Consensus.LEASE_MS && gate.holdsLease();
+    }
+
+    @Override
+    public Gate gate() {
+        return gate;
     }
 
     @Override

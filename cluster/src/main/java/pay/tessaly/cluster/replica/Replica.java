@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
@@ -263,6 +264,11 @@ final class Replica {
                 onCorrupt.accept(damage);
             }
         }
+    }
+
+    /** For a term as leader that starts now. */
+    ArchiveGate newGate(LazyApplier machine) {
+        return new ArchiveGate(shared.archiver(), reactor, id, store, machine, this::guarded);
     }
 
     boolean isReplacedElsewhere() {

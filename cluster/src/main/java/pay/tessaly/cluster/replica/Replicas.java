@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -37,7 +38,8 @@ public final class Replicas {
             StateMachine.Factory stateMachines,
             Semaphore imports,
             Departure departure,
-            LineageCheck lineage) {}
+            LineageCheck lineage,
+            Archiver archiver) {}
 
     private final Reactor reactor;
     private final Shared shared;

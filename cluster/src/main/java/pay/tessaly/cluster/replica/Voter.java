@@ -342,6 +342,7 @@ final class Voter implements Consensus.Owner {
                         this::lacksRoom,
                         applier.current(),
                         replica::guarded,
+                        replica.newGate(applier),
                         committed.position().index());
                 replica.publish();
             }

@@ -82,8 +82,9 @@ public final class ArchivedCluster {
             long last = lastObjectOf(run);
             if (last >= 0) {
                 store.find(new LogObject.Name(run, last).in(epoch), LogObject::read)
-                        .ifPresent(object ->
-                                object.counted().forEach(each -> entries.merge(each.shard(), each.entry(), Math::max)));
+                        .ifPresent(object -> object.counted()
+                                .forEach(each ->
+                                        entries.merge(each.shard(), each.entry().index(), Math::max)));
             }
         }
         return entries;

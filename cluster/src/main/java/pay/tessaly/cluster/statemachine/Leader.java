@@ -8,8 +8,13 @@ public interface Leader {
     /** Commits a command, unless the term as leader ends first. It must stay far below {@link Router#MAX_CALL_BYTES}. */
     void propose(Encodable command);
 
-    /** Whether no other replica can be leading yet. It assumes only that the nodes' clocks run at about one speed. */
+    /**
+     * Whether no other replica can be leading yet, and no restore can have taken the cluster over. It assumes only that
+     * the nodes' clocks run at about one speed.
+     */
     boolean holdsLease();
+
+    Gate gate();
 
     /** How long the oldest command that isn't committed has waited. */
     long backlogMs();

@@ -124,7 +124,7 @@ public final class ShardAdmission {
 
     /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(int wanted) {
-        return whyFull(true) == null ? takeSpare(Priority.PAYOUT, wanted) : 0;
+        return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(Priority.PAYOUT, wanted) : 0;
     }
 
     private int takeSpare(Priority priority, int wanted) {

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.leader;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
@@ -46,6 +47,12 @@ public final class OutboxRelay {
     /** For each ledger shard whose last batch failed. Until one gets through, it is sent one at a time, after a pause. */
     private final @Nullable Outage[] outages;
 
+    /** The entries up to these numbers are archived. A ledger that had others would take their successors for repeats after a restore. */
+    private long[] sendableUpTo;
+
+    /** The same, once the newest are archived. */
+    private long[] madeUpTo = {};
+
     private boolean pushDue;
     private boolean ended;
 
@@ -61,6 +68,7 @@ public final class OutboxRelay {
                 .mapToLong(outbox::acknowledged)
                 .toArray();
         droppedUpTo = postedUpTo.clone();
+        sendableUpTo = postedUpTo.clone();
     }
 
     /** Waits until the whole of the current commit is applied. */
@@ -69,23 +77,39 @@ public final class OutboxRelay {
             pushDue = true;
             context.reactor().loop().execute(() -> {
                 pushDue = false;
-                for (int ledgerShard = 0; ledgerShard < inFlight.length; ledgerShard++) {
-                    push(ledgerShard);
-                }
+                noteMade();
+                pushAll();
             });
         }
     }
 
+    private void noteMade() {
+        long[] made = new long[inFlight.length];
+        Arrays.setAll(made, outbox::made);
+        if (!Arrays.equals(made, madeUpTo)) {
+            madeUpTo = made;
+            leader.gate().whenArchived(() -> {
+                sendableUpTo = made;
+                pushAll();
+            });
+        }
+    }
+
+    private void pushAll() {
+        for (int ledgerShard = 0; ledgerShard < inFlight.length; ledgerShard++) {
+            push(ledgerShard);
+        }
+    }
+
     private void push(int ledgerShard) {
-        if (ended || !mayPush(ledgerShard)) {
+        long sendable = sendableUpTo[ledgerShard]
+                - Math.max(Math.max(postedUpTo[ledgerShard], sentUpTo[ledgerShard]), outbox.acknowledged(ledgerShard));
+        if (ended || sendable <= 0 || !mayPush(ledgerShard)) {
             return;
         }
-        LedgerCommand.Post batch = outbox.next(
-                context.shard().index(),
-                ledgerShard,
-                postedUpTo[ledgerShard],
-                sentUpTo[ledgerShard],
-                MAX_BATCH_ENTRIES);
+        LedgerCommand.Post batch =
+                outbox.next(context.shard().index(), ledgerShard, postedUpTo[ledgerShard], sentUpTo[ledgerShard], (int)
+                        Math.min(MAX_BATCH_ENTRIES, sendable));
         if (batch.entries().isEmpty()) {
             return;
         }

@@ -57,7 +57,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         admission = new ShardAdmission(
                 reactor.loop(), leader, context.scheduler().capacity(), context.scheduler()::placeOf, this::capReached);
         commits = context.scheduler().meters().steps().commits(context.shard().kind());
-        watches = new Watches(reactor.loop(), sagas);
+        watches = new Watches(reactor.loop(), sagas, leader.gate());
         dispatcher = new CallDispatcher(
                 context.scheduler(),
                 context.feed(),

@@ -12,7 +12,9 @@ import java.util.function.Predicate;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Verdict;
@@ -27,9 +29,11 @@ final class Watches {
     private final Map<String, List<Watch>> byKey = new LinkedHashMap<>();
     private final SagaStateMachine sagas;
 
+    private final UnarchivedChanges unarchived;
     private int count;
 
-    Watches(Loop loop, SagaStateMachine sagas) {
+    Watches(Loop loop, SagaStateMachine sagas, Gate gate) {
+        unarchived = new UnarchivedChanges(gate);
         this.sagas = sagas;
         this.loop = loop;
     }
@@ -37,7 +41,7 @@ final class Watches {
     void answer(Query.Find query, Consumer<Answer> reply) {
         if (query.until() == Query.Until.NOW) {
 
-            reply.accept(Answer.ok(sagas.show(query.key())::writeReply));
+            show(query.key(), sagas.show(query.key()), reply);
             return;
         }
         await(query.key(), query.until(), query.holdMs(), reply);
@@ -46,7 +50,7 @@ final class Watches {
     void await(String key, Predicate<Saga> until, long holdMs, Consumer<Answer> reply) {
         Saga saga = sagas.find(key);
         if (saga == null || until.test(saga)) {
-            reply.accept(Answer.ok((saga == null ? Verdict.NOT_FOUND : saga)::writeReply));
+            show(key, saga == null ? Verdict.NOT_FOUND : saga, reply);
         } else if (count >= MAX_WATCHES) {
             reply.accept(Answer.overloaded("too many requests are waiting"));
         } else {
@@ -56,7 +60,12 @@ final class Watches {
         }
     }
 
+    private void show(String key, Reply saga, Consumer<Answer> reply) {
+        Gate.answer(reply, Answer.ok(saga::writeReply), unarchived.lastEntryOf(key));
+    }
+
     void changed(Saga saga) {
+        unarchived.add(saga);
         List<Watch> watches = byKey.get(saga.key());
         if (watches != null && release(watches, watch -> watch.until.test(saga))) {
             byKey.remove(saga.key());
@@ -75,7 +84,7 @@ final class Watches {
             if (due.test(watch)) {
                 each.remove();
                 count--;
-                watch.reply.accept(Answer.ok(requireNonNull(sagas.find(watch.key))::writeReply));
+                show(watch.key, requireNonNull(sagas.find(watch.key)), watch.reply);
             }
         }
         return watches.isEmpty();

@@ -1,6 +1,7 @@
 package pay.tessaly.engine.part;
 
 import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 
 /** The stretch of a term as leader in which the shard's ids stay the same. To a {@link Duty}, its end is the end of the term. */
@@ -54,6 +55,11 @@ public final class Stint implements Leader {
     @Override
     public boolean holdsLease() {
         return !over && leader.holdsLease();
+    }
+
+    @Override
+    public Gate gate() {
+        return leader.gate();
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Shard;
@@ -77,7 +78,7 @@ final class Filler {
         fetchedUpTo = piece.next();
         hasFetchedAll = piece.reach() == HistoryPiece.Reach.END_OF_HANDOVER;
         if (piece.reach() == HistoryPiece.Reach.END_OF_HISTORY && ownership.hasCaughtUp()) {
-            router.write(split.parent(), new SplitCommand.Give(split.child(), split.slice()), ifOk(_ -> proceed()));
+            tell(split.parent(), new SplitCommand.Give(split.child(), split.slice()), ifOk(_ -> proceed()));
         } else {
             rest(PAUSE_MS);
         }
@@ -100,7 +101,11 @@ final class Filler {
         var taken = new SplitCommand.Taken(split.child(), state.parkedHoldsTaken());
         Split owning = split.at(Split.Stage.OWNING);
         var news = new DirectoryCommand.Configure(reactor.loop().random().nextLong(), owning.setting(), owning.value());
-        router.write(split.parent(), taken, ifOk(_ -> router.write(Shard.DIRECTORY_ID, news, ifOk(_ -> finish()))));
+        tell(split.parent(), taken, ifOk(_ -> tell(Shard.DIRECTORY_ID, news, ifOk(_ -> finish()))));
+    }
+
+    private void tell(int shard, Encodable command, Consumer<Answer> reply) {
+        leader.gate().whenArchived(() -> router.write(shard, command, reply));
     }
 
     private void finish() {

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.engine.admission.CallCounts;
@@ -27,7 +28,32 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.SpoiledKeys;
 
 class GatewaySchedulerTest {
-    private final class TestLeader implements Leader {
+    private final class TestLeader implements Leader, Gate {
+        @Override
+        public Gate gate() {
+            return this;
+        }
+
+        @Override
+        public long applied() {
+            return 1;
+        }
+
+        @Override
+        public boolean hasPassed(long entry) {
+            return true;
+        }
+
+        @Override
+        public void whenArchived(long entry, Runnable task) {
+            task.run();
+        }
+
+        @Override
+        public boolean isBehind() {
+            return false;
+        }
+
         @Override
         public void propose(Encodable command) {}
 

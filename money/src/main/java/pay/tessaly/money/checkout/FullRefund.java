@@ -49,7 +49,7 @@ public record FullRefund(String seller, long createdAtMs, RefundNote note, List<
         return ids;
     }
 
-    static boolean isKey(String key) {
+    public static boolean isKey(String key) {
         return key.indexOf('*') >= 0;
     }
 

@@ -6,6 +6,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
 
 /**
  * The entries that one node has applied as a leader since its last such object. Each shard's are in order, and have no
@@ -18,7 +19,7 @@ public record LogObject(long stored, List<Counted> counted, List<Entry> entries)
     /** How many objects share a folder, so that a run's last one is found by two short listings. */
     public static final int PAGE_OBJECTS = 1000;
 
-    public record Counted(int shard, long entry) {}
+    public record Counted(int shard, LogPosition entry) {}
 
     public record Entry(int shard, LogItem item) {}
 
@@ -41,7 +42,7 @@ public record LogObject(long stored, List<Counted> counted, List<Entry> entries)
         FeatureLevel.V0_5
                 .writeMark(out)
                 .number(stored)
-                .list(counted, (each, to) -> to.number(each.shard).number(each.entry))
+                .list(counted, (each, to) -> each.entry.write(to.number(each.shard)))
                 .list(entries, (entry, to) -> entry.item.write(to.number(entry.shard)));
     }
 
@@ -49,7 +50,7 @@ public record LogObject(long stored, List<Counted> counted, List<Entry> entries)
         FeatureLevel.readMark(in);
         return new LogObject(
                 in.number(),
-                in.list(from -> new Counted(from.count(), from.number())),
+                in.list(from -> new Counted(from.count(), LogPosition.read(from))),
                 in.list(from -> new Entry(from.count(), LogItem.read(from))));
     }
 }

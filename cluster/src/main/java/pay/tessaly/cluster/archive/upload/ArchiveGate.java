@@ -8,6 +8,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -54,6 +55,7 @@ public final class ArchiveGate implements Gate {
 
     private Stage stage = Stage.OFF;
     private boolean isShut;
+    private boolean standsBy;
     private boolean ended;
 
     /** @param guard runs tasks that may find the history damaged */
@@ -80,6 +82,7 @@ public final class ArchiveGate implements Gate {
 
     /** Called about ten times a second. */
     public void tick() {
+        standsBy = StandbySetting.isOn(reactor.view().newest());
         follow(archiver.uplink(loop));
         Uplink link = uplink;
         Uploader current = uploader;
@@ -195,9 +198,9 @@ public final class ArchiveGate implements Gate {
                 && (lagMs() > Uplink.BEHIND_MS || (uplink != null && uplink.lease.isSilent(loop.nowMs())));
     }
 
-    /** Whether no restore can have taken the cluster over. */
+    /** Whether this cluster is the live one: it waits for no promotion, and no restore can have taken it over. */
     public boolean holdsLease() {
-        return !isShut || isDirectory() || (uplink != null && uplink.holdsLease(loop.nowMs()));
+        return isDirectory() || (!standsBy && (!isShut || (uplink != null && uplink.holdsLease(loop.nowMs()))));
     }
 
     /** The answer to a write that nobody could confirm just now, or null. It is what bounds all that waits here. */

@@ -12,6 +12,7 @@ import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
 
 /**
  * Gathers the entries of all shards that a node leads into one series of objects, so that the count of writes doesn't
@@ -59,7 +60,7 @@ final class LogUploader {
     private final long run;
     private final ArrayDeque<Queued> queue = new ArrayDeque<>();
     private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
-    private final Map<Integer, Long> counted = new ConcurrentSkipListMap<>();
+    private final Map<Integer, LogPosition> counted = new ConcurrentSkipListMap<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private volatile long nextNumber;
     private volatile long waitingSinceMs = NOT_WAITING;
@@ -89,8 +90,8 @@ final class LogUploader {
     }
 
     /** On any reactor. */
-    void noteCounted(int shard, long entry) {
-        counted.merge(shard, entry, Math::max);
+    void noteCounted(int shard, LogPosition entry) {
+        counted.merge(shard, entry, LogPosition::max);
     }
 
     /** On any reactor. */

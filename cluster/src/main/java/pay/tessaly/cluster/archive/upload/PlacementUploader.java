@@ -7,6 +7,7 @@ import pay.tessaly.cluster.archive.layout.StoredPlacement;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
 
 /**
  * Uploads the directory. A restore lays the shards out anew, so only a change of the settings, which hold the splits, is
@@ -36,7 +37,8 @@ final class PlacementUploader implements Uploader {
 
     @Override
     public void tick() {
-        long entry = term.store().log().applied().index();
+        LogPosition applied = term.store().log().applied();
+        long entry = applied.index();
         if (entry == examined) {
             return;
         }
@@ -50,7 +52,9 @@ final class PlacementUploader implements Uploader {
         if (!busy && !(hasSettings && hasMembers(now))) {
             busy = true;
             calls.put(
-                    uplink.epoch().placement(now.version()), new StoredPlacement(loop.wallMs(), now).toBytes(), () -> {
+                    uplink.epoch().placement(now.version()),
+                    new StoredPlacement(loop.wallMs(), applied, now).toBytes(),
+                    () -> {
                         uploaded = now;
                         busy = false;
                         examined = NOTHING;

@@ -15,6 +15,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.cluster.store.Snapshot;
 
@@ -49,7 +50,7 @@ public final class ShardUploader implements Uploader {
         void count() {
             if (hasBase && reaches > archived) {
                 archived = reaches;
-                uplink.log.noteCounted(shard, archived);
+                uplink.log.noteCounted(shard, new LogPosition(raftTerm, archived));
                 term.onStored().run();
             }
         }
@@ -60,6 +61,7 @@ public final class ShardUploader implements Uploader {
     private final Loop loop;
     private final StoreCalls calls;
     private final int shard;
+    private final int raftTerm;
 
     /** Null until the first base is made, and again after the node's log was full. */
     private @Nullable Chain chain;
@@ -75,6 +77,7 @@ public final class ShardUploader implements Uploader {
         this.term = term;
         loop = term.reactor().loop();
         shard = term.shard();
+        raftTerm = term.store().log().applied().term();
         calls = uplink.calls(loop, term.isOn());
     }
 

@@ -50,7 +50,7 @@ class LayoutTest {
         var base = new Base(new Lineage(List.of(), position), new byte[] {1}, new Segment(20, new byte[] {2, 3}));
         var log = new LogObject(
                 9,
-                List.of(new LogObject.Counted(5, 39)),
+                List.of(new LogObject.Counted(5, new LogPosition(3, 39))),
                 List.of(new LogObject.Entry(5, new LogItem(position, new byte[] {4}))));
 
         assertThat(Base.read(new Decoder(base.toBytes())))

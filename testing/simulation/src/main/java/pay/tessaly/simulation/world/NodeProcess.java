@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Dismissal;
 
 /** One life of a node's process: its threads, until it dies. */
 final class NodeProcess {
@@ -108,6 +109,10 @@ final class NodeProcess {
             dead = true;
         } catch (MemoryDisk.FailedSync _) {
             // As on a real host, an exception that escapes a task stops the node.
+            dead = true;
+        } catch (Dismissal dismissal) {
+            time.trace(dismissal::getMessage);
+            time.count("dismissed nodes", 1);
             dead = true;
         } catch (RuntimeException | AssertionError bug) {
             time.fail(name + " stopped itself: " + bug, bug);

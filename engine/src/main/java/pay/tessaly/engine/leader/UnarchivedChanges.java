@@ -1,0 +1,54 @@
+package pay.tessaly.engine.leader;
+
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.HashSet;
+import java.util.Set;
+import pay.tessaly.cluster.statemachine.Gate;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.FullRefund;
+import pay.tessaly.money.saga.Saga;
+
+/**
+ * The sagas whose last change the archive may lack. A read of any other waits for no upload, and is answered while the
+ * store is down.
+ *
+ * <p>The ledger's acknowledgement, which completes a checkout, counts as no change. The sales were archived before they
+ * were sent, and a restore acknowledges them again before it serves. That spares each checkout one write of the store.
+ */
+final class UnarchivedChanges {
+    private final Gate gate;
+
+    /** The oldest comes first. */
+    private final Object2LongLinkedOpenHashMap<String> entries = new Object2LongLinkedOpenHashMap<>();
+
+    private final Set<String> posting = new HashSet<>();
+
+    UnarchivedChanges(Gate gate) {
+        this.gate = gate;
+        entries.defaultReturnValue(gate.applied());
+    }
+
+    /** While the change is applied. */
+    void add(Saga saga) {
+        while (!entries.isEmpty() && gate.hasPassed(entries.getLong(entries.firstKey()))) {
+            entries.removeFirstLong();
+        }
+        boolean wasPosting = !posting.isEmpty() && posting.remove(saga.key());
+        if (gate.hasPassed(gate.applied()) || (wasPosting && isAt(saga, Checkout.Phase.COMPLETED))) {
+            return;
+        }
+        entries.putAndMoveToLast(saga.key(), gate.applied());
+        if (isAt(saga, Checkout.Phase.POSTING)) {
+            posting.add(saga.key());
+        }
+    }
+
+    private static boolean isAt(Saga saga, Checkout.Phase phase) {
+        return saga instanceof Checkout checkout && checkout.phase() == phase;
+    }
+
+    /** The entry that the saga rests on as it is now. A full refund is shown from several sagas. */
+    long lastEntryOf(String key) {
+        return FullRefund.isKey(key) ? gate.applied() : entries.getLong(key);
+    }
+}
