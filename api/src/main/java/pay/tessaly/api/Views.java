@@ -148,10 +148,11 @@ public final class Views {
     }
 
     private static String transferField(Entry entry) {
-        return switch (entry.kind()) {
+        return switch (entry.kind().cause()) {
             case ADJUSTMENT -> "adjustment";
-            case TAX_REMITTED -> "remittance";
-            default -> entry.checkout().isEmpty() ? "payout" : "refund";
+            case REMITTANCE -> "remittance";
+            case CHECKOUT, REFUND, PAYOUT, LATE_FACT, BREAK, PENDING_FUNDS ->
+                entry.checkout().isEmpty() ? "payout" : "refund";
         };
     }
 

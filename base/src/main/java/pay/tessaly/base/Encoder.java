@@ -78,6 +78,13 @@ public final class Encoder {
         return number(value.size).raw(value);
     }
 
+    /** Like {@link #bytes}, with no buffer of its own. */
+    public Encoder nested(Encodable value) {
+        int from = size;
+        value.write(this);
+        return insertLength(from);
+    }
+
     /** Like {@link #bytes}, behind a checksum. The payload must not be empty, so that zeros never pass for one. */
     public Encoder checked(Encoder payload) {
         return checked(payload, 0);

@@ -68,11 +68,6 @@ public final class TaggedFields {
         return in.skipIf(MARK) ? read(in, lastTag) : NONE;
     }
 
-    /** Whether {@link #readIfAny} would find any. It takes nothing. */
-    public static boolean areNext(Decoder in) {
-        return in.startsWith(MARK);
-    }
-
     public boolean isEmpty() {
         return block.remaining() == 0;
     }
@@ -102,6 +97,9 @@ public final class TaggedFields {
     }
 
     private @Nullable Decoder find(int wanted) {
+        if (isEmpty()) {
+            return null;
+        }
         Decoder each = block.fork();
         while (each.remaining() > 0) {
             int header = each.count();
@@ -157,9 +155,7 @@ public final class TaggedFields {
 
         public Writer nested(int tag, @Nullable Encodable value) {
             if (take(tag, true) && value != null) {
-                int from = out.number(2L * tag + 1).size();
-                value.write(out);
-                out.insertLength(from);
+                out.number(2L * tag + 1).nested(value);
             }
             return this;
         }

@@ -10,6 +10,7 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.ThreeDSecureJson;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
+import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -18,6 +19,9 @@ import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.Origin;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
 
 /** Checkouts, refunds and payouts. */
@@ -91,7 +95,9 @@ public final class PaymentRoutes {
                     Notes.requireNoCardNumber(order.metadata());
                 },
                 saved -> saved.order().meansSameAs(order),
-                () -> call.write(new CheckoutCommand.Submit(exchange.target().segment(3), order), resent));
+                () -> call.write(
+                        new CheckoutCommand.Submit(exchange.target().segment(3), order, origin(exchange), false),
+                        resent));
     }
 
     private static Order order(Exchange exchange, Fields body) {
@@ -160,8 +166,18 @@ public final class PaymentRoutes {
                         exchange.target().segment(3),
                         exchange.target().segment(5),
                         body.currency("currency"),
-                        body.amount("amount")),
+                        body.amount("amount"),
+                        origin(exchange)),
                 resent);
+    }
+
+    /** For a checkout or a payout, whose owner is the path's first id. */
+    private static Origin origin(Exchange exchange) {
+        int gateways = GatewaySettings.count(exchange.placement().settings());
+        return new Origin(
+                        GatewayNumber.usualFor(exchange.target().segment(3), gateways),
+                        Requester.of(exchange.keyName(), ""))
+                .readableAt(exchange.placement().featureLevel());
     }
 
     static SagaCall<Checkout> checkout(Exchange exchange) {

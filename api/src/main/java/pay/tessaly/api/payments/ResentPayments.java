@@ -54,7 +54,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
                 findOrAdmit(exchange, submit.id(), order),
                 asNew,
                 () -> search(exchange, authorization, hold -> hold.isFor(order.total(), order.currency()), asNew, _ -> {
-                    var resent = new RestorationCommand.Resubmit(submit.id(), order);
+                    var resent = new RestorationCommand.Resubmit(submit.id(), order, submit.origin());
                     exchange.requireLevel(resent.since());
                     exchange.write(shard, resent, then);
                 }));

@@ -16,6 +16,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 
 /** A checkout shard with its search index, whose gateway and ledger answer at once. */
@@ -49,7 +50,8 @@ public final class IndexedShard {
         List<Order.Leg> legs = IntStream.range(0, LEGS)
                 .mapToObj(leg -> new Order.Leg("s-1000" + leg, new Split(2599, 260, 193)))
                 .toList();
-        apply(new CheckoutCommand.Submit(id, new Order(shopper, "USD", "tok_visa", 900, false, legs), true));
+        apply(new CheckoutCommand.Submit(
+                id, new Order(shopper, "USD", "tok_visa", 900, false, legs), Origin.UNKNOWN, true));
         apply(new CheckoutCommand.Settle(succeeded(Kind.AUTHORIZATION, id, "", -1)));
         apply(new CheckoutCommand.Captured(
                 id,

@@ -20,7 +20,6 @@ final class EarlierAttempt {
                 .filter(row -> row.reference().equals(reference))
                 .mapToLong(row -> row.movement().amount())
                 .reduce(declined.amount(), Math::max);
-        return new GatewayCall(
-                earlier, declined.sinceMs(), amount, declined.currency(), declined.subject(), declined.reason());
+        return declined.asAttempt(earlier, amount);
     }
 }

@@ -50,8 +50,13 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
     }
 
     /** That is settled when the cluster is founded. */
+    public static int count(Map<String, String> clusterSettings) {
+        String founded = clusterSettings.getOrDefault(ADDRESSES, "");
+        return founded.indexOf(',') < 0 ? 1 : founded.split(",", -1).length;
+    }
+
     public static boolean hasSeveral(Map<String, String> clusterSettings) {
-        return clusterSettings.getOrDefault(ADDRESSES, "").contains(",");
+        return count(clusterSettings) > 1;
     }
 
     SharedTerm<Long> keyTtl() {

@@ -23,14 +23,7 @@ class PackedCall {
     }
 
     PackedCall(GatewayCall call, Encoder scratch) {
-        this(
-                call.ref(),
-                out -> out.number(call.sinceMs())
-                        .number(call.amount())
-                        .text(call.currency())
-                        .text(call.subject())
-                        .text(call.reason()),
-                scratch);
+        this(call.ref(), call::writeTerms, scratch);
     }
 
     private PackedCall(OperationRef ref, Encodable rest, Encoder scratch) {
@@ -48,7 +41,7 @@ class PackedCall {
 
     final GatewayCall call() {
         Decoder in = new Decoder(bytes);
-        return new GatewayCall(OperationRef.read(in), in.number(), in.number(), in.text(), in.text(), in.text());
+        return GatewayCall.readTerms(OperationRef.read(in), in);
     }
 
     @Override

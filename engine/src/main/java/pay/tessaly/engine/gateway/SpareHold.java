@@ -105,7 +105,14 @@ final class SpareHold {
      */
     private void undo(Checkout checkout, Kind kind, String subject, long amount, Runnable onSuccess) {
         var ref = new OperationRef(kind, checkout.key(), nameOf(subject), attempt);
-        var call = new GatewayCall(ref, 0, amount, checkout.order().currency(), subject, REASON);
+        var call = new GatewayCall(
+                ref,
+                checkout.gateway(),
+                0,
+                amount,
+                checkout.order().currency(),
+                subject,
+                new GatewayCall.Undoing(REASON));
         Runnable done = () -> {
             attempt = 1;
             onSuccess.run();

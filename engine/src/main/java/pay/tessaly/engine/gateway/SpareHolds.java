@@ -125,7 +125,8 @@ public final class SpareHolds {
             return;
         }
         long endMs = watch.sinceMs + (gaveKeyUp || !profile.promisesBounds() ? WATCH_MS : twinWatchMs);
-        GatewayCall call = own.call(Kind.AUTHORIZATION, id, "", order.total(), order.currency(), "");
+        GatewayCall call =
+                own.call(Kind.AUTHORIZATION, id, "", checkout.gateway(), order.total(), order.currency(), "");
         AbsenceProof absence = watch.absence == null ? dispatcher.absenceProof(call.ref()) : watch.absence;
         watch.absence = absence;
         absence.afterCanaries(

@@ -313,7 +313,9 @@ public final class WaitingShoppers {
         }
         Order order = checkout.order();
         OperationRef ref = Challenges.authorizationOf(checkout);
-        return new Wait(new GatewayCall(ref, 0, order.total(), order.currency(), "", ""), challenge);
+        return new Wait(
+                new GatewayCall(ref, checkout.gateway(), 0, order.total(), order.currency(), "", GatewayCall.PLAIN),
+                challenge);
     }
 
     private void enqueue(Priority priority, Runnable send) {

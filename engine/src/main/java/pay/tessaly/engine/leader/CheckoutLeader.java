@@ -29,6 +29,7 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -132,7 +133,7 @@ public final class CheckoutLeader extends SagaLeader {
         return switch (command) {
             case CheckoutCommand.Submit submit -> screenSubmit(submit.id(), submit.order(), logged);
             case CheckoutCommand.AskRefund refund -> screenRefund(refund);
-            case CheckoutCommand.OfRestore(RestorationCommand.Resubmit(String id, Order order)) ->
+            case CheckoutCommand.OfRestore(RestorationCommand.Resubmit(String id, Order order, Origin _)) ->
                 orchestrator.find(id) != null ? screenSubmit(id, order, logged) : admission.checkout(id, order);
             case CheckoutCommand.RefundAll asked -> screenFullRefund(asked);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->

@@ -129,13 +129,7 @@ final class HeldCalls {
         long backupAtMs = RecoveryStage.of(placement) == RecoveryStage.LIVE
                 ? Long.MAX_VALUE
                 : RecoveryStage.backupAtMs(placement);
-        var aged = new GatewayCall(
-                call.ref(),
-                Math.min(call.sinceMs(), backupAtMs),
-                call.amount(),
-                call.currency(),
-                call.subject(),
-                call.reason());
+        GatewayCall aged = call.since(Math.min(call.sinceMs(), backupAtMs));
         if (inherited.contains(call.ref())) {
             dispatcher.inherit(aged);
         } else {

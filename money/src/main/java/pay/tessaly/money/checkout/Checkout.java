@@ -11,11 +11,15 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Verdict;
@@ -69,6 +73,7 @@ public final class Checkout implements Saga {
 
     private final String id;
     private final Order order;
+    private final Requester requester;
     final CheckoutSteps steps;
     final long createdAtMs;
     Phase phase = Phase.AUTHORIZING;
@@ -92,22 +97,33 @@ public final class Checkout implements Saga {
     long changedAtMs;
     Returns returns = Returns.NONE;
 
+    /** No shard at V0_5 has taken it further, so it is written as release 0.4 wrote it. */
+    boolean hasReleasedForm;
+
     /** Not stored. It is 0 unless the amounts were filled in as the checkout was read. */
     private int versionOnceRestated;
 
-    Checkout(String id, Order order, CheckoutSteps steps, long createdAtMs) {
+    Checkout(String id, Order order, Requester requester, CheckoutSteps steps, long createdAtMs) {
         this.id = id;
         this.order = order;
+        this.requester = requester;
         this.steps = steps;
         this.createdAtMs = createdAtMs;
     }
 
-    static Checkout start(String id, Order order, Context context) {
-        Checkout checkout = new Checkout(id, order, new CheckoutSteps(id, order, Step::new), context.nowMs());
+    static Checkout start(String id, Order order, Origin asked, Context context) {
+        Origin origin = asked.readableAt(context.level());
+        var steps = new CheckoutSteps(id, order, origin.gateway(), Step::new);
+        Checkout checkout = new Checkout(id, order, origin.requester(), steps, context.nowMs());
+        checkout.hasReleasedForm = !context.level().atLeast(FeatureLevel.V0_5);
         checkout.changedAtMs = context.nowMs();
-        checkout.deadlineMs = context.nowMs() + (order.manualCapture() ? MANUAL_HOLD_MS : order.timeoutS() * 1000L);
+        checkout.deadlineMs = checkout.firstDeadlineMs();
         checkout.steps.open(Kind.AUTHORIZATION, NO_LEG, context);
         return checkout;
+    }
+
+    long firstDeadlineMs() {
+        return createdAtMs + (order.manualCapture() ? MANUAL_HOLD_MS : order.timeoutS() * 1000L);
     }
 
     Verdict cancel(Reason why, Context context) {
@@ -331,6 +347,7 @@ public final class Checkout implements Saga {
 
     void advance(Context context) {
         version++;
+        hasReleasedForm &= !context.level().atLeast(FeatureLevel.V0_5);
         changedAtMs = Math.max(changedAtMs, context.nowMs());
         Phase before;
         do {
@@ -369,7 +386,21 @@ public final class Checkout implements Saga {
                 step.withheld() == 0 ? sold.split() : Split.whole(sold.split().amount() - step.withheld());
         unposted++;
         Deferral deferral = kind == EntryKind.SALE ? order.deferral(leg) : null;
-        context.post(new Entry(kind, sold.seller(), order.currency(), split, id, "", step.operation(), deferral), this);
+        Funding funding = kind == EntryKind.SALE ? order.funding(leg) : Funding.NONE;
+        Origin origin = Origin.UNKNOWN.at(gateway());
+        context.post(
+                new Entry(
+                        kind,
+                        sold.seller(),
+                        order.currency(),
+                        split,
+                        id,
+                        "",
+                        step.operation(),
+                        deferral,
+                        origin,
+                        funding),
+                this);
     }
 
     @Override
@@ -434,6 +465,15 @@ public final class Checkout implements Saga {
 
     public Order order() {
         return order;
+    }
+
+    /** Where its hold is, and so its captures, void and refunds. */
+    public GatewayNumber gateway() {
+        return steps.gateway;
+    }
+
+    public Requester requester() {
+        return requester;
     }
 
     public CheckoutSteps steps() {

@@ -7,6 +7,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Transfer;
@@ -67,10 +68,18 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /** @param provedNew the leader has found that nothing has this id, which spares each replica a search of its index */
-    record Submit(String id, Order order, boolean provedNew) implements CheckoutCommand {
+    /**
+     * @param origin a shard below V0_5 drops it, so that no checkout is refused during an upgrade
+     * @param provedNew the leader has found that nothing has this id, which spares each replica a search of its index
+     */
+    record Submit(String id, Order order, Origin origin, boolean provedNew) implements CheckoutCommand {
         public Submit(String id, Order order) {
-            this(id, order, false);
+            this(id, order, Origin.UNKNOWN, false);
+        }
+
+        static Submit read(Decoder in) {
+            Origin origin = Origin.readIfKnown(in);
+            return new Submit(in.text(), Order.read(in), origin, in.remaining() > 0 && in.flag());
         }
 
         @Override
@@ -80,7 +89,7 @@ public sealed interface CheckoutCommand extends Command {
 
         @Override
         public void write(Encoder out) {
-            order.write(out.number(SUBMIT).text(id));
+            order.write(origin.writeIfKnown(out.number(SUBMIT)).text(id));
             if (provedNew) {
                 markProvedNew(out);
             }
@@ -333,7 +342,7 @@ public sealed interface CheckoutCommand extends Command {
         return switch (tag) {
             case SETTLE -> new Settle(Outcome.read(in));
             case SpoiledKeys.COMMAND -> new KeySpoiled(OperationRef.read(in), in.number());
-            case SUBMIT -> new Submit(in.text(), Order.read(in), in.remaining() > 0 && in.flag());
+            case SUBMIT -> Submit.read(in);
             case SIGNAL -> new Signal(in.text(), in.choice(Action.ALL));
             case CAPTURE_LEG -> new CaptureLeg(in.text(), in.text(), LegTerms.read(in));
             case CANCEL_LEG -> new CancelLeg(in.text(), in.text());

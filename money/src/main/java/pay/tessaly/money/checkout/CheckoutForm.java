@@ -1,81 +1,128 @@
 package pay.tessaly.money.checkout;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
-import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.Requester;
 
-/** A checkout's binary form. It leaves out the id, and parts that few checkouts have follow only if their flag is set. */
+/**
+ * A checkout's binary form from level 0.5 on. It leaves out the id.
+ *
+ * <pre>
+ * phase | flags | version | created | changed | key | tagged fields, if any | order | steps, behind their length
+ * </pre>
+ *
+ * What a wait or a scan asks about comes first, and each later part can be passed over or copied without making an object. The
+ * order never changes. Whatever the usual completed checkout lacks is a tagged field, and so is all that is added from now on.
+ */
 final class CheckoutForm {
+    /** The first byte is this plus the phase. That of {@link ReleasedCheckoutForm} is the length of an id, so at most 64. */
+    private static final int FIRST_PHASE = 96;
+
     private static final int CAPTURE_ASKED = 1;
     private static final int CAPTURES_IN_DOUBT = 2;
-    private static final int PER_LEG = 4;
-    private static final int HEARD_DECLINE = 8;
-    private static final int HAS_CHALLENGE = 64;
-    private static final int HAS_RETURNS = 256;
-    private static final int RESTORED = 1024;
-    private static final int RESENT = 2048;
-    private static final int SKIPS_VOID_KEYS = 4096;
-    private static final int VOID_NAMES_LEGS = 8192;
+    private static final int HEARD_DECLINE = 4;
+    private static final int RESENT = 8;
+    private static final int SKIPS_VOID_KEYS = 16;
+    private static final int VOID_NAMES_LEGS = 32;
+
+    /** It is no longer the one that the checkout began with. */
+    private static final int DEADLINE_MOVED = 64;
+
+    private static final int GATEWAY = 1;
+    private static final int ACTOR = 2;
+    private static final int REASON = 3;
+    private static final int UNPOSTED = 4;
+    private static final int DEADLINE = 5;
+    private static final int RESTORES = 6;
+    private static final int PER_LEG = 7;
+    private static final int CHALLENGE = 8;
+    private static final int RETURNS = 9;
+    private static final int LAST_TAG = RETURNS;
 
     private CheckoutForm() {}
 
     static void write(Checkout checkout, Encoder out) {
+        if (checkout.hasReleasedForm) {
+            ReleasedCheckoutForm.write(checkout, out);
+            return;
+        }
         CheckoutSteps steps = checkout.steps;
-        long createdAtMs = checkout.createdAtMs;
-        checkout.order().write(out);
-        steps.write(out);
-        out.number(createdAtMs)
-                .choice(checkout.phase)
-                .choice(checkout.reason())
-                .number(checkout.version)
+        boolean deadlineMoved = checkout.deadlineMs != checkout.firstDeadlineMs();
+        out.number((long) FIRST_PHASE + checkout.phase.ordinal())
                 .number((checkout.captureAsked ? CAPTURE_ASKED : 0)
                         | (checkout.capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
                         | (checkout.heardDecline ? HEARD_DECLINE : 0)
-                        | (steps.perLeg == null ? 0 : PER_LEG)
-                        | (steps.challenge == null ? 0 : HAS_CHALLENGE)
-                        | (checkout.returns.isEmpty() ? 0 : HAS_RETURNS)
-                        | (checkout.restores == 0 ? 0 : RESTORED)
+                        | (checkout.resent ? RESENT : 0)
                         | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
                         | (steps.voidNamesLegs ? VOID_NAMES_LEGS : 0)
-                        | (checkout.resent ? RESENT : 0))
-                .number(checkout.unposted);
-        out.number(checkout.deadlineMs - createdAtMs).number(checkout.changedAtMs - createdAtMs);
-        if (steps.perLeg != null) {
-            steps.perLeg.write(out);
-        }
-        if (steps.challenge != null) {
-            steps.challenge.write(out);
-        }
-        if (!checkout.returns.isEmpty()) {
-            checkout.returns.write(out);
-        }
-        if (checkout.restores != 0) {
-            out.number(checkout.restores);
-        }
+                        | (deadlineMoved ? DEADLINE_MOVED : 0))
+                .number(checkout.version)
+                .number(checkout.createdAtMs)
+                .number(checkout.changedAtMs - checkout.createdAtMs)
+                .text(checkout.requester().key());
+        TaggedFields.writeIfAny(out)
+                .number(GATEWAY, steps.gateway.number())
+                .text(ACTOR, checkout.requester().actor())
+                .number(REASON, steps.reason.ordinal())
+                .number(UNPOSTED, checkout.unposted)
+                .number(DEADLINE, deadlineMoved ? checkout.deadlineMs - checkout.createdAtMs : 0)
+                .number(RESTORES, checkout.restores)
+                .nested(PER_LEG, steps.perLeg)
+                .nested(CHALLENGE, steps.challenge)
+                .nested(RETURNS, checkout.returns.isEmpty() ? null : checkout.returns)
+                .end();
+        checkout.order().write(out);
+        out.nested(steps);
     }
 
     static Checkout read(String id, Decoder in) {
-        Order order = Order.read(in);
-        Checkout checkout = new Checkout(id, order, new CheckoutSteps(id, order, () -> Step.read(in)), in.number());
-        checkout.phase = in.choice(Phase.ALL);
-        checkout.steps.reason = in.choice(Reason.ALL);
-        checkout.version = in.count();
+        if (in.fork().count() < FIRST_PHASE) {
+            return ReleasedCheckoutForm.read(id, in);
+        }
+        Phase phase = pick(Phase.ALL, in.count() - FIRST_PHASE);
         int flags = in.count();
+        int version = in.count();
+        long createdAtMs = in.number();
+        long changedAtMs = createdAtMs + in.number();
+        String key = in.text();
+        TaggedFields fields = TaggedFields.readIfAny(in, LAST_TAG);
+        Order order = Order.read(in);
+        var steps = new CheckoutSteps(id, order, GatewayNumber.of(fields.count(GATEWAY)), in.bytes());
+        Checkout checkout = new Checkout(id, order, Requester.of(key, fields.text(ACTOR)), steps, createdAtMs);
+        checkout.phase = phase;
+        checkout.version = version;
+        checkout.changedAtMs = changedAtMs;
         checkout.captureAsked = (flags & CAPTURE_ASKED) != 0;
         checkout.capturesInDoubt = (flags & CAPTURES_IN_DOUBT) != 0;
         checkout.heardDecline = (flags & HEARD_DECLINE) != 0;
-        checkout.unposted = in.count();
-        checkout.deadlineMs = checkout.createdAtMs + in.number();
-        checkout.changedAtMs = checkout.createdAtMs + in.number();
-        checkout.steps.perLeg = (flags & PER_LEG) != 0 ? PerLeg.read(in) : null;
-        checkout.steps.challenge = (flags & HAS_CHALLENGE) != 0 ? Challenge.read(in) : null;
-        checkout.returns = (flags & HAS_RETURNS) != 0 ? Returns.read(in) : Returns.NONE;
-        checkout.restores = (flags & RESTORED) != 0 ? in.count() : 0;
-        checkout.steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
-        checkout.steps.voidNamesLegs = (flags & VOID_NAMES_LEGS) != 0;
         checkout.resent = (flags & RESENT) != 0;
+        steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
+        steps.voidNamesLegs = (flags & VOID_NAMES_LEGS) != 0;
+        checkout.deadlineMs =
+                (flags & DEADLINE_MOVED) != 0 ? createdAtMs + fields.number(DEADLINE) : checkout.firstDeadlineMs();
+        if (!fields.isEmpty()) {
+            steps.reason = pick(Reason.ALL, fields.count(REASON));
+            checkout.unposted = fields.count(UNPOSTED);
+            checkout.restores = fields.count(RESTORES);
+            steps.perLeg = fields.nested(PER_LEG, PerLeg::read);
+            steps.challenge = fields.nested(CHALLENGE, Challenge::read);
+            checkout.returns = requireNonNullElse(fields.nested(RETURNS, Returns::read), Returns.NONE);
+        }
         return checkout;
+    }
+
+    private static <E> E pick(List<E> choices, int position) {
+        if (position >= choices.size()) {
+            throw MalformedException.unknown("phase or reason of a checkout", position);
+        }
+        return choices.get(position);
     }
 }

@@ -11,6 +11,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
@@ -22,11 +23,15 @@ public final class CheckoutSteps implements Encodable {
     private static final int STEPS_OF_THE_HOLD = 2;
     private static final int STEPS_OF_A_LEG = 2;
 
+    /** In the binary form, an empty id. */
+    private static final int NOT_PLAIN = 0;
+
     /** More than a lost cluster is likely to have spoiled. */
     public static final int VOID_KEYS_SKIPPED = 8;
 
     private final String checkout;
     private final Order order;
+    final GatewayNumber gateway;
 
     /** In the order of the binary form: the authorization, the void, then each leg's capture and reversal. Null while packed. */
     private Step @Nullable [] all;
@@ -50,10 +55,19 @@ public final class CheckoutSteps implements Encodable {
     /** Its legs all ended alone and unsold, and its void says so. Never set below V0_4, since a key keeps its request. */
     boolean voidNamesLegs;
 
-    CheckoutSteps(String checkout, Order order, Supplier<Step> source) {
+    CheckoutSteps(String checkout, Order order, GatewayNumber gateway, Supplier<Step> source) {
         this.checkout = checkout;
         this.order = order;
+        this.gateway = gateway;
         all = make(source);
+    }
+
+    /** Takes what {@link #write} wrote, and decodes it only when a step is asked for. */
+    CheckoutSteps(String checkout, Order order, GatewayNumber gateway, byte[] packed) {
+        this.checkout = checkout;
+        this.order = order;
+        this.gateway = gateway;
+        this.packed = packed;
     }
 
     private Step[] make(Supplier<Step> source) {
@@ -74,11 +88,24 @@ public final class CheckoutSteps implements Encodable {
 
     private Step[] all() {
         if (all == null) {
-            Decoder in = new Decoder(requireNonNull(packed));
-            all = make(() -> Step.read(in));
+            all = unpack(new Decoder(requireNonNull(packed)));
             packed = null;
         }
         return all;
+    }
+
+    private Step[] unpack(Decoder in) {
+        Step[] steps = new Step[STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * order.legCount()];
+        for (int at = 0; at < steps.length; at += 2) {
+            if (in.skipIf(NOT_PLAIN)) {
+                steps[at] = Step.read(in);
+                steps[at + 1] = Step.read(in);
+            } else {
+                steps[at] = in.remaining() == 0 ? new Step() : Step.succeededAs(in.text());
+                steps[at + 1] = new Step();
+            }
+        }
+        return steps;
     }
 
     public Step authorization() {
@@ -177,7 +204,7 @@ public final class CheckoutSteps implements Encodable {
     public GatewayCall firstCapture(int leg, String hold, long sinceMs) {
         Order.Leg sold = order.legs().get(leg);
         var ref = new OperationRef(Kind.CAPTURE, checkout, sold.seller(), 1);
-        return new GatewayCall(ref, sinceMs, sold.split().amount(), order.currency(), hold, "");
+        return new GatewayCall(ref, gateway, sinceMs, sold.split().amount(), order.currency(), hold, GatewayCall.PLAIN);
     }
 
     void forEachOpenCall(Consumer<GatewayCall> action) {
@@ -199,29 +226,63 @@ public final class CheckoutSteps implements Encodable {
         String subject = kind == Kind.AUTHORIZATION
                 ? order.paymentMethod()
                 : (kind == Kind.REVERSAL ? capture(leg) : authorization()).operation();
-        GatewayCall call = step.call(kind, checkout, seller, amount, order.currency(), subject);
-        if (kind == Kind.VOID
-                || kind == Kind.REVERSAL
-                || (kind == Kind.CAPTURE && voiding().hasSucceeded())) {
-            call = call.because(
-                    reason == Checkout.Reason.NONE
-                            ? PerLeg.LEGS_ENDED
-                            : (voidNamesLegs ? PerLeg.LEGS : "") + reason.name().toLowerCase(Locale.ROOT));
-        } else if (kind == Kind.CAPTURE && perLeg != null) {
-            call = call.because(LegTerms.label(sold(leg).split()));
-        } else if (kind == Kind.AUTHORIZATION && order.threeDSecure() != null) {
-            call = call.because(order.threeDSecure().returnUrl());
-        }
-        action.accept(call);
+        GatewayCall call = step.call(kind, checkout, seller, gateway, amount, order.currency(), subject);
+        GatewayCall.Detail detail = detailOf(kind, leg);
+        action.accept(detail instanceof GatewayCall.Plain ? call : call.with(detail));
     }
 
+    private GatewayCall.Detail detailOf(Kind kind, int leg) {
+        return switch (kind) {
+            case AUTHORIZATION -> {
+                ThreeDSecure allowed = order.threeDSecure();
+                yield allowed == null ? GatewayCall.PLAIN : new GatewayCall.Challengeable(allowed.returnUrl());
+            }
+            case CAPTURE -> {
+                if (voiding().hasSucceeded()) {
+                    yield new GatewayCall.Barred();
+                }
+                yield perLeg == null
+                        ? GatewayCall.PLAIN
+                        : new GatewayCall.OneLeg(LegTerms.label(sold(leg).split()));
+            }
+            case VOID, REVERSAL ->
+                new GatewayCall.Undoing(
+                        reason == Checkout.Reason.NONE
+                                ? PerLeg.LEGS_ENDED
+                                : (voidNamesLegs ? PerLeg.LEGS : "")
+                                        + reason.name().toLowerCase(Locale.ROOT));
+            case REFUND, PAYOUT -> GatewayCall.PLAIN;
+        };
+    }
+
+    /**
+     * The steps come in pairs: one that moves money, and the one that undoes it. A pair that succeeded at once and stands is
+     * just the gateway's id. Blank pairs at the end are left out.
+     */
     @Override
     public void write(Encoder out) {
         if (packed != null) {
             out.raw(packed, 0, packed.length);
             return;
         }
-        for (Step step : all()) {
+        Step[] steps = all();
+        int end = steps.length;
+        while (end > 0 && steps[end - 2].isBlank() && steps[end - 1].isBlank()) {
+            end -= 2;
+        }
+        for (int at = 0; at < end; at += 2) {
+            if (steps[at].succeededAtOnce() && steps[at + 1].isBlank()) {
+                out.text(steps[at].operation());
+            } else {
+                steps[at].write(out.number(NOT_PLAIN));
+                steps[at + 1].write(out);
+            }
+        }
+    }
+
+    /** For {@link ReleasedCheckoutForm}. It leaves packed steps packed. */
+    void writeEach(Encoder out) {
+        for (Step step : packed == null ? all() : unpack(new Decoder(packed))) {
             step.write(out);
         }
     }

@@ -142,13 +142,14 @@ public final class Clawbacks {
             String currency = checkout.order().currency();
             context.post(
                     new Entry(
-                            EntryKind.REFUND_RETURNED,
-                            fact.seller,
-                            currency,
-                            returned,
-                            fact.checkout,
-                            fact.refund,
-                            fact.operation),
+                                    EntryKind.REFUND_RETURNED,
+                                    fact.seller,
+                                    currency,
+                                    returned,
+                                    fact.checkout,
+                                    fact.refund,
+                                    fact.operation)
+                            .at(checkout.gateway()),
                     null);
         }
         checkout.clawedBack(fact.kind == Kind.CAPTURE_FAILURE, context);
@@ -168,8 +169,8 @@ public final class Clawbacks {
         reversal.waive();
         Split amount = Split.whole(fact.amount);
         context.post(
-                new Entry(
-                        EntryKind.CLAWBACK_RELEASED, fact.seller, currency, amount, fact.checkout, "", fact.operation),
+                new Entry(EntryKind.CLAWBACK_RELEASED, fact.seller, currency, amount, fact.checkout, "", fact.operation)
+                        .at(checkout.gateway()),
                 null);
     }
 
@@ -430,7 +431,8 @@ public final class Clawbacks {
 
         private void post(EntryKind kind, Split split, String operation) {
             context.post(
-                    new Entry(kind, sold.seller(), checkout.order().currency(), split, checkout.key(), "", operation),
+                    new Entry(kind, sold.seller(), checkout.order().currency(), split, checkout.key(), "", operation)
+                            .at(checkout.gateway()),
                     null);
         }
     }

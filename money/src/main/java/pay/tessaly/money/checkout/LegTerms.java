@@ -8,15 +8,14 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
-import pay.tessaly.money.saga.GatewayCall;
 
 /** How much of a leg its client asks to capture. Any of the three may be {@link #UNSET}. */
 public record LegTerms(long amount, long fee, long tax) implements Encodable {
     public static final long UNSET = -1;
     public static final LegTerms WHOLE = new LegTerms(UNSET, UNSET, UNSET);
 
-    private static final Pattern LABEL =
-            Pattern.compile(GatewayCall.PER_LEG + "([0-9]{1,12}):([0-9]{1,12}):([0-9]{1,12})");
+    private static final String PER_LEG = "per_leg:";
+    private static final Pattern LABEL = Pattern.compile(PER_LEG + "([0-9]{1,12}):([0-9]{1,12}):([0-9]{1,12})");
 
     /** The amount defaults to the leg's, and fee and tax to their share of it. Null if the result is no part of the leg. */
     @Nullable
@@ -35,7 +34,7 @@ public record LegTerms(long amount, long fee, long tax) implements Encodable {
 
     /** What the gateway keeps with the capture, so that a restored cluster can book it as it was booked before. */
     static String label(Split split) {
-        return GatewayCall.PER_LEG + split.amount() + ':' + split.fee() + ':' + split.tax();
+        return PER_LEG + split.amount() + ':' + split.fee() + ':' + split.tax();
     }
 
     /** Null for the label of any other capture. */

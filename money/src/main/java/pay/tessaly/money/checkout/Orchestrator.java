@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -21,6 +22,7 @@ import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.ParkedSagas;
@@ -74,8 +76,8 @@ public final class Orchestrator implements SagaStateMachine, Part {
     public Reply apply(Decoder command, long nowMs, Effects effects) {
         Context context = context(nowMs, effects);
         return switch (CheckoutCommand.read(command)) {
-            case CheckoutCommand.Submit(String id, Order order, boolean provedNew) ->
-                submit(id, order, provedNew ? null : checkouts.find(id), false, context);
+            case CheckoutCommand.Submit(String id, Order order, Origin origin, boolean provedNew) ->
+                submit(id, order, origin, provedNew ? null : checkouts.find(id), false, context);
             case CheckoutCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
             case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
             case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
@@ -124,11 +126,11 @@ public final class Orchestrator implements SagaStateMachine, Part {
         return new Context(nowMs, outbox, effects, clawbacks, level);
     }
 
-    Reply submit(String id, Order order, @Nullable Checkout known, boolean resent, Context context) {
+    Reply submit(String id, Order order, Origin origin, @Nullable Checkout known, boolean resent, Context context) {
         if (known != null) {
             return known.order().meansSameAs(order) ? known : Verdict.ID_REUSED;
         }
-        Checkout checkout = Checkout.start(id, order, context);
+        Checkout checkout = Checkout.start(id, order, origin, context);
         checkout.restores = restoration.count();
         checkout.resent = resent;
         checkouts.add(checkout, context.effects());
@@ -219,13 +221,10 @@ public final class Orchestrator implements SagaStateMachine, Part {
             posted(owed.waiting(), owed, context);
             return;
         }
-        Entry entry = owed.entry();
-        if (entry.kind().isFromReconciliation()) {
-            return;
-        }
-        if (entry.transfer().isEmpty()) {
-            posted(requireNonNull(checkouts.findOpen(entry.checkout())), owed, context);
-        } else {
+        if (owed.kind().cause() == EntryKind.Cause.CHECKOUT) {
+            posted(requireNonNull(checkouts.findOpen(owed.checkout())), owed, context);
+        } else if (owed.kind().cause() == EntryKind.Cause.REFUND) {
+            Entry entry = owed.entry();
             Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
             if (refund.posted(context.nowMs(), level)) {
                 refunds.changed(refund, context.effects());
@@ -362,6 +361,10 @@ public final class Orchestrator implements SagaStateMachine, Part {
 
     /** Queues an entry that no saga waits for. */
     public void post(Entry entry) {
+        EntryKind.Cause cause = entry.kind().cause();
+        Invariant.check(
+                cause != EntryKind.Cause.CHECKOUT && cause != EntryKind.Cause.REFUND,
+                "only a saga posts what it waits for");
         outbox.add(entry, null);
     }
 

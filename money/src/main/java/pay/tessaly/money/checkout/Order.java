@@ -11,7 +11,9 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.Deferral;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 
 /**
@@ -29,6 +31,11 @@ public final class Order implements Encodable {
     private static final int HAS_DEFERRALS = 8;
     private static final int HAS_THREE_D_SECURE = 16;
 
+    /** {@link TaggedFields} end the order. All that is added from now on goes there. */
+    private static final int HAS_FIELDS = 32;
+
+    private static final int FUNDING = 1;
+
     public record Leg(String seller, Split split) {}
 
     private record Details(
@@ -38,7 +45,8 @@ public final class Order implements Encodable {
             List<Leg> legs,
             Metadata metadata,
             Map<String, Deferral> deferrals,
-            @Nullable ThreeDSecure threeDSecure) {}
+            @Nullable ThreeDSecure threeDSecure,
+            Map<String, Funding> funding) {}
 
     private final byte[] bytes;
     private final int timeoutS;
@@ -92,6 +100,9 @@ public final class Order implements Encodable {
         if ((flags & HAS_THREE_D_SECURE) != 0) {
             in.skipText().count();
         }
+        if ((flags & HAS_FIELDS) != 0) {
+            TaggedFields.read(in, FUNDING).nested(FUNDING, funding -> funding.list(Funding::read));
+        }
         return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, flags, legCount);
     }
 
@@ -108,6 +119,18 @@ public final class Order implements Encodable {
 
     public Order with(ThreeDSecure allowed) {
         return with(HAS_THREE_D_SECURE, allowed);
+    }
+
+    /** @param bySeller the legs that the card doesn't pay alone */
+    Order withFunding(Map<String, Funding> bySeller) {
+        Encodable byLeg = out -> out.list(
+                legs(),
+                (leg, to) -> bySeller.getOrDefault(leg.seller, Funding.NONE).write(to));
+        return bySeller.isEmpty()
+                ? this
+                : with(
+                        HAS_FIELDS,
+                        out -> TaggedFields.write(out).nested(FUNDING, byLeg).end());
     }
 
     /** Sets a flag and adds its fields at the end. So the flags that have fields must be set from the lowest up. */
@@ -127,6 +150,9 @@ public final class Order implements Encodable {
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
+        if (has(HAS_FIELDS)) {
+            return FeatureLevel.V0_5;
+        }
         return (flags & ~MANUAL_CAPTURE) == 0 ? FeatureLevel.V0_2 : FeatureLevel.V0_3;
     }
 
@@ -144,7 +170,8 @@ public final class Order implements Encodable {
                     legs,
                     has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE,
                     has(HAS_DEFERRALS) ? readDeferrals(legs, in) : Map.of(),
-                    has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null);
+                    has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null,
+                    has(HAS_FIELDS) ? readFunding(legs, TaggedFields.read(in, FUNDING)) : Map.of());
         }
         return details;
     }
@@ -162,6 +189,15 @@ public final class Order implements Encodable {
     private static Map<String, Deferral> readDeferrals(List<Leg> legs, Decoder in) {
         Map<String, Deferral> bySeller = new HashMap<>();
         legs.forEach(leg -> bySeller.compute(leg.seller, (_, _) -> Deferral.readIfAny(in)));
+        return bySeller;
+    }
+
+    private static Map<String, Funding> readFunding(List<Leg> legs, TaggedFields fields) {
+        List<Funding> byLeg = fields.nested(FUNDING, in -> in.list(Funding::read));
+        Map<String, Funding> bySeller = new HashMap<>();
+        for (int leg = 0; byLeg != null && leg < Math.min(legs.size(), byLeg.size()); leg++) {
+            bySeller.put(legs.get(leg).seller, byLeg.get(leg));
+        }
         return bySeller;
     }
 
@@ -208,6 +244,10 @@ public final class Order implements Encodable {
         return has(HAS_DEFERRALS) ? details().deferrals.get(legs().get(leg).seller) : null;
     }
 
+    public Funding funding(int leg) {
+        return has(HAS_FIELDS) ? details().funding.getOrDefault(legs().get(leg).seller, Funding.NONE) : Funding.NONE;
+    }
+
     public int legCount() {
         return legCount;
     }
@@ -238,6 +278,7 @@ public final class Order implements Encodable {
                 && flags == other.flags
                 && metadata().equals(other.metadata())
                 && details().deferrals.equals(other.details().deferrals)
+                && details().funding.equals(other.details().funding)
                 && Objects.equals(threeDSecure(), other.threeDSecure())
                 && Set.copyOf(legs()).equals(Set.copyOf(other.legs()));
     }

@@ -10,8 +10,10 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
@@ -67,6 +69,7 @@ public final class Refund extends OneStepSaga {
         String capture = checkout.steps().capture(leg).operation();
         Refund refund = new Refund(key, sold.seller(), order.currency(), capture, context.nowMs(), Split.whole(amount));
         refund.note = note;
+        refund.gateway = checkout.gateway();
         boolean isSold = checkout.isSold(leg, context.level());
         Split share = isSold ? refundable.take(checkout.key(), sold, amount, context.level()) : null;
         if (share == null) {
@@ -75,7 +78,11 @@ public final class Refund extends OneStepSaga {
                     : Phase.CHECKOUT_NOT_COMPLETED;
         } else {
             refund.split = share;
-            refund.post(EntryKind.REFUND_RESERVED, "", context);
+            refund.post(
+                    EntryKind.REFUND_RESERVED,
+                    "",
+                    new Origin(GatewayNumber.BY_HASH, note.requester()).readableAt(context.level()),
+                    context);
             refund.step.open(context.nowMs());
             refund.forEachOpenCall(context.effects()::opened);
         }
@@ -87,12 +94,12 @@ public final class Refund extends OneStepSaga {
             return false;
         }
         if (step.hasSucceeded()) {
-            post(EntryKind.REFUND_PAID, step.operation(), context);
+            post(EntryKind.REFUND_PAID, step.operation(), Origin.UNKNOWN.at(gateway), context);
             context.clawbacks().review(Saga.ownerOf(key), seller, context);
         } else if (step.isDeclined()) {
             refundable.giveBack(Saga.ownerOf(key), seller, split, context.level());
             context.clawbacks().review(Saga.ownerOf(key), seller, context);
-            post(EntryKind.REFUND_FAILED, "", context);
+            post(EntryKind.REFUND_FAILED, "", Origin.UNKNOWN, context);
         }
         forEachOpenCall(context.effects()::opened);
         return true;
@@ -108,16 +115,24 @@ public final class Refund extends OneStepSaga {
         return isFinal();
     }
 
-    private void post(EntryKind kind, String operation, Context context) {
+    private void post(EntryKind kind, String operation, Origin origin, Context context) {
         unposted++;
-        context.post(new Entry(kind, seller, currency, split, Saga.ownerOf(key), Saga.idOf(key), operation), null);
+        context.post(
+                new Entry(kind, seller, currency, split, Saga.ownerOf(key), Saga.idOf(key), operation).from(origin),
+                null);
     }
 
     @Override
     public void forEachOpenCall(Consumer<GatewayCall> action) {
         if (step.isOpen()) {
             action.accept(step.call(
-                    OperationRef.Kind.REFUND, Saga.ownerOf(key), Saga.idOf(key), split.amount(), currency, capture));
+                    OperationRef.Kind.REFUND,
+                    Saga.ownerOf(key),
+                    Saga.idOf(key),
+                    gateway,
+                    split.amount(),
+                    currency,
+                    capture));
         }
     }
 
@@ -158,13 +173,16 @@ public final class Refund extends OneStepSaga {
 
     @Override
     public void write(Encoder out) {
+        Origin.UNKNOWN.at(gateway).writeIfKnown(out);
         split.write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
         step.write(FinishTime.write(finishedAtMs, out).choice(phase).number(unposted));
     }
 
     public static Refund read(String key, Decoder in) {
+        GatewayNumber gateway = Origin.readIfKnown(in).gateway();
         Refund refund = new Refund(key, in.text(), in.text(), in.text(), in.number(), Split.read(in));
+        refund.gateway = gateway;
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);

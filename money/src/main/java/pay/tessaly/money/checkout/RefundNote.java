@@ -3,17 +3,29 @@ package pay.tessaly.money.checkout;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.TaggedFields;
+import pay.tessaly.money.saga.Requester;
 
 /**
  * Why a refund was asked for, and by whom.
  *
- * @param keyName empty for a refund of release 0.2, or one that a restore took from the gateway's record
+ * @param requester unknown for a refund of release 0.2, or one that a restore took from the gateway's record
  */
-public record RefundNote(String reason, Metadata metadata, String keyName) implements Encodable {
-    public static final RefundNote NONE = new RefundNote("", Metadata.NONE, "");
+public record RefundNote(String reason, Metadata metadata, Requester requester) implements Encodable {
+    public static final RefundNote NONE = new RefundNote("", Metadata.NONE, Requester.UNKNOWN);
 
     /** It comes before the refund's phase, and is no phase's number. */
     private static final int FOLLOWS = 110;
+
+    private static final int ACTOR = 1;
+
+    public RefundNote(String reason, Metadata metadata, String keyName) {
+        this(reason, metadata, Requester.of(keyName, ""));
+    }
+
+    public String keyName() {
+        return requester.key();
+    }
 
     /** Whether the client said anything. The key's name is ours to add. */
     public boolean hasContent() {
@@ -29,12 +41,14 @@ public record RefundNote(String reason, Metadata metadata, String keyName) imple
     @Override
     public void write(Encoder out) {
         if (!equals(NONE)) {
+            TaggedFields.writeIfAny(out).text(ACTOR, requester.actor()).end();
             metadata.write(out.number(FOLLOWS).text(reason));
-            out.text(keyName);
+            out.text(requester.key());
         }
     }
 
     static RefundNote read(Decoder in) {
-        return in.skipIf(FOLLOWS) ? new RefundNote(in.text(), Metadata.read(in), in.text()) : NONE;
+        String actor = TaggedFields.readIfAny(in, ACTOR).text(ACTOR);
+        return in.skipIf(FOLLOWS) ? new RefundNote(in.text(), Metadata.read(in), Requester.of(in.text(), actor)) : NONE;
     }
 }

@@ -11,6 +11,7 @@ import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -74,8 +75,8 @@ public final class Restoration implements Encodable {
                 cluster = clusterId;
                 yield Verdict.OK;
             }
-            case RestorationCommand.Resubmit(String id, Order order) ->
-                shard.submit(id, order, shard.checkouts().find(id), true, context);
+            case RestorationCommand.Resubmit(String id, Order order, Origin origin) ->
+                shard.submit(id, order, origin, shard.checkouts().find(id), true, context);
             case RestorationCommand.BookRefund refund -> book(refund, context);
         };
     }

@@ -7,6 +7,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 
 /** The commands that only a restored checkout shard gets. */
 public sealed interface RestorationCommand extends Command {
@@ -23,7 +24,7 @@ public sealed interface RestorationCommand extends Command {
     }
 
     /** An order whose authorization the gateway shows. */
-    record Resubmit(String subject, Order order) implements RestorationCommand {}
+    record Resubmit(String subject, Order order, Origin origin) implements RestorationCommand {}
 
     /**
      * A refund that the gateway shows.
@@ -67,7 +68,8 @@ public sealed interface RestorationCommand extends Command {
         out.number(CheckoutCommand.OF_RESTORE);
         switch (this) {
             case Begin(long cluster) -> out.number(0).number(cluster);
-            case Resubmit(String id, Order order) -> order.write(out.number(1).text(id));
+            case Resubmit(String id, Order order, Origin origin) ->
+                order.write(origin.writeIfKnown(out.number(1)).text(id));
             case BookRefund refund -> refund.writeFields(out.number(2));
         }
     }
@@ -77,7 +79,10 @@ public sealed interface RestorationCommand extends Command {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new Begin(in.number());
-            case 1 -> new Resubmit(in.text(), Order.read(in));
+            case 1 -> {
+                Origin origin = Origin.readIfKnown(in);
+                yield new Resubmit(in.text(), Order.read(in), origin);
+            }
             case 2 -> BookRefund.read(in);
             default -> throw MalformedException.unknown("command of a restore", tag);
         };

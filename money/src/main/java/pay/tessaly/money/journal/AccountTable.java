@@ -111,7 +111,9 @@ public final class AccountTable implements Encodable {
 
     /** The same accounts, with room for all that the entry posts to them. */
     SellerAccounts withRoomFor(Entry entry, SellerAccounts accounts) {
-        return entry.kind().movesPendingFunds() && accounts.isInMemory() ? widen(accounts) : accounts;
+        return entry.kind().cause() == EntryKind.Cause.PENDING_FUNDS && accounts.isInMemory()
+                ? widen(accounts)
+                : accounts;
     }
 
     static int wordsPerRow(long[] page) {

@@ -1,19 +1,25 @@
 package pay.tessaly.money.journal;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Invariant;
-import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.TaggedFields;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.Origin;
 
 /**
  * One movement of money for one seller. Ids that don't apply are empty.
  *
  * @param transfer the refund's id if there is a checkout, otherwise that of the payout, adjustment or remittance
  * @param operation the gateway's id, on an entry that touches the clearing account
+ * @param origin the gateway, on such an entry; and who asked, on the entry that reserves a refund or payout
  */
 public record Entry(
         EntryKind kind,
@@ -23,11 +29,15 @@ public record Entry(
         String checkout,
         String transfer,
         String operation,
-        @Nullable Note note)
+        @Nullable Note note,
+        Origin origin,
+        Funding funding)
         implements Encodable {
 
     /** Stored in place of the kind, for a sale with a {@link Deferral}. It is no kind's number. */
     private static final int DEFERRED_SALE = 120;
+
+    private static final int FUNDING = Origin.LAST_TAG + 1;
 
     /** What only some entries have. */
     public sealed interface Note extends Encodable permits Adjustment, Deferral {}
@@ -48,6 +58,26 @@ public record Entry(
             String transfer,
             String operation) {
         this(kind, seller, currency, split, checkout, transfer, operation, null);
+    }
+
+    public Entry(
+            EntryKind kind,
+            String seller,
+            String currency,
+            Split split,
+            String checkout,
+            String transfer,
+            String operation,
+            @Nullable Note note) {
+        this(kind, seller, currency, split, checkout, transfer, operation, note, Origin.UNKNOWN, Funding.NONE);
+    }
+
+    public Entry from(Origin source) {
+        return new Entry(kind, seller, currency, split, checkout, transfer, operation, note, source, funding);
+    }
+
+    public Entry at(GatewayNumber gateway) {
+        return from(origin.at(gateway));
     }
 
     public @Nullable Adjustment adjustment() {
@@ -96,9 +126,27 @@ public record Entry(
         return postings;
     }
 
+    /** The level that a shard needs to read it. */
+    public FeatureLevel since() {
+        if (hasFields()) {
+            return FeatureLevel.V0_5;
+        }
+        return note instanceof Deferral ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
+    }
+
+    private boolean hasFields() {
+        return !origin.equals(Origin.UNKNOWN) || !funding.isEmpty();
+    }
+
+    /** Any tagged fields come first, so an entry that has none is in the form of the first release. */
     @Override
     public void write(Encoder out) {
-        split.write(out.number(note instanceof Deferral ? DEFERRED_SALE : kind.ordinal())
+        if (hasFields()) {
+            origin.write(TaggedFields.writeIfAny(out))
+                    .nested(FUNDING, funding.isEmpty() ? null : funding)
+                    .end();
+        }
+        split.write(out.number(note instanceof Deferral ? DEFERRED_SALE : kind.number())
                 .text(seller)
                 .text(currency));
         out.text(checkout).text(transfer).text(operation);
@@ -108,11 +156,9 @@ public record Entry(
     }
 
     public static Entry read(Decoder in) {
+        TaggedFields fields = TaggedFields.readIfAny(in, FUNDING);
         int number = in.count();
-        if (number >= EntryKind.ALL.size() && number != DEFERRED_SALE) {
-            throw MalformedException.unknown("entry kind", number);
-        }
-        EntryKind kind = number == DEFERRED_SALE ? EntryKind.SALE : EntryKind.ALL.get(number);
+        EntryKind kind = number == DEFERRED_SALE ? EntryKind.SALE : EntryKind.of(number);
         return new Entry(
                 kind,
                 in.text(),
@@ -121,8 +167,8 @@ public record Entry(
                 in.text(),
                 in.text(),
                 in.text(),
-                kind == EntryKind.ADJUSTMENT
-                        ? Adjustment.read(in)
-                        : number == DEFERRED_SALE ? Deferral.read(in) : null);
+                kind == EntryKind.ADJUSTMENT ? Adjustment.read(in) : number == DEFERRED_SALE ? Deferral.read(in) : null,
+                Origin.read(fields),
+                requireNonNullElse(fields.nested(FUNDING, Funding::read), Funding.NONE));
     }
 }

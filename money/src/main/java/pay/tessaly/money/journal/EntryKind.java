@@ -10,69 +10,109 @@ import static pay.tessaly.money.journal.Account.TAX;
 import static pay.tessaly.money.journal.Account.WRITE_OFFS;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.base.MalformedException;
 
 /**
- * Every kind of journal entry, with its postings. A move debits one account and credits another with one amount, so an
+ * Every kind of journal entry, with its stored number, its cause and its postings. A move debits one account and credits another with one amount, so an
  * unbalanced entry can't be written down. Entries are stored without their postings: a row here never changes.
+ * The order of the rows means nothing.
  */
 @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
 public enum EntryKind {
     SALE(
+            0,
+            Cause.CHECKOUT,
             new Move(CLEARING, PAYABLE, Part.NET_OF_TAX),
             new Move(CLEARING, TAX, Part.TAX),
             new Move(PAYABLE, FEES, Part.FEE)),
-    CAPTURE_HELD(new Move(CLEARING, REFUNDS_DUE, Part.WHOLE)),
-    CAPTURE_REVERSED(new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
+    CAPTURE_HELD(1, Cause.CHECKOUT, new Move(CLEARING, REFUNDS_DUE, Part.WHOLE)),
+    CAPTURE_REVERSED(2, Cause.CHECKOUT, new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
     REFUND_RESERVED(
+            3,
+            Cause.REFUND,
             new Move(PAYABLE, REFUNDS_DUE, Part.NET_OF_TAX),
             new Move(TAX, REFUNDS_DUE, Part.TAX),
             new Move(FEES, PAYABLE, Part.FEE)),
-    REFUND_PAID(new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
+    REFUND_PAID(4, Cause.REFUND, new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
     REFUND_FAILED(
+            5,
+            Cause.REFUND,
             new Move(REFUNDS_DUE, PAYABLE, Part.NET_OF_TAX),
             new Move(REFUNDS_DUE, TAX, Part.TAX),
             new Move(PAYABLE, FEES, Part.FEE)),
-    PAYOUT_RESERVED(new Move(PAYABLE, IN_TRANSIT, Part.WHOLE)),
-    PAYOUT_PAID(new Move(IN_TRANSIT, CLEARING, Part.WHOLE)),
-    PAYOUT_FAILED(new Move(IN_TRANSIT, PAYABLE, Part.WHOLE)),
-    TAX_REMITTED(new Move(TAX, Account.TAX_REMITTED, Part.WHOLE)),
+    PAYOUT_RESERVED(6, Cause.PAYOUT, new Move(PAYABLE, IN_TRANSIT, Part.WHOLE)),
+    PAYOUT_PAID(7, Cause.PAYOUT, new Move(IN_TRANSIT, CLEARING, Part.WHOLE)),
+    PAYOUT_FAILED(8, Cause.PAYOUT, new Move(IN_TRANSIT, PAYABLE, Part.WHOLE)),
+    TAX_REMITTED(9, Cause.REMITTANCE, new Move(TAX, Account.TAX_REMITTED, Part.WHOLE)),
     /** Its one move is named in the entry. */
-    ADJUSTMENT,
-    CHARGEBACK(new Move(PAYABLE, CLEARING, Part.WHOLE)),
-    PAYOUT_RETURNED(new Move(CLEARING, PAYABLE, Part.WHOLE)),
-    BREAK_SURPLUS(new Move(CLEARING, SUSPENSE, Part.WHOLE)),
-    BREAK_SHORTFALL(new Move(SUSPENSE, CLEARING, Part.WHOLE)),
-    BREAK_GAIN(new Move(SUSPENSE, WRITE_OFFS, Part.WHOLE)),
-    BREAK_LOSS(new Move(WRITE_OFFS, SUSPENSE, Part.WHOLE)),
-    BREAK_CREDITED(new Move(SUSPENSE, PAYABLE, Part.WHOLE)),
-    BREAK_CHARGED(new Move(PAYABLE, SUSPENSE, Part.WHOLE)),
-    CHARGEBACK_REVERSED(new Move(CLEARING, PAYABLE, Part.WHOLE)),
+    ADJUSTMENT(10, Cause.ADJUSTMENT),
+    CHARGEBACK(11, Cause.LATE_FACT, new Move(PAYABLE, CLEARING, Part.WHOLE)),
+    PAYOUT_RETURNED(12, Cause.LATE_FACT, new Move(CLEARING, PAYABLE, Part.WHOLE)),
+    BREAK_SURPLUS(13, Cause.BREAK, new Move(CLEARING, SUSPENSE, Part.WHOLE)),
+    BREAK_SHORTFALL(14, Cause.BREAK, new Move(SUSPENSE, CLEARING, Part.WHOLE)),
+    BREAK_GAIN(15, Cause.BREAK, new Move(SUSPENSE, WRITE_OFFS, Part.WHOLE)),
+    BREAK_LOSS(16, Cause.BREAK, new Move(WRITE_OFFS, SUSPENSE, Part.WHOLE)),
+    BREAK_CREDITED(17, Cause.BREAK, new Move(SUSPENSE, PAYABLE, Part.WHOLE)),
+    BREAK_CHARGED(18, Cause.BREAK, new Move(PAYABLE, SUSPENSE, Part.WHOLE)),
+    CHARGEBACK_REVERSED(19, Cause.LATE_FACT, new Move(CLEARING, PAYABLE, Part.WHOLE)),
     /** Undoes a sale whose money never came. */
     CAPTURE_FAILED(
+            20,
+            Cause.LATE_FACT,
             new Move(PAYABLE, CLEARING, Part.NET_OF_TAX),
             new Move(TAX, CLEARING, Part.TAX),
             new Move(FEES, PAYABLE, Part.FEE)),
     /** Undoes a refund that was paid, and came back. */
     REFUND_RETURNED(
+            21,
+            Cause.LATE_FACT,
             new Move(CLEARING, PAYABLE, Part.NET_OF_TAX),
             new Move(CLEARING, TAX, Part.TAX),
             new Move(PAYABLE, FEES, Part.FEE)),
     /** The gateway took back money that was due to the shopper anyway, or that no seller has been credited with. */
-    CLAWBACK_HELD(new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
-    CLAWBACK_RELEASED(new Move(CLEARING, REFUNDS_DUE, Part.WHOLE)),
-    GATEWAY_FEE(new Move(Account.GATEWAY_FEES, CLEARING, Part.WHOLE)),
-    TRANSFER_TO_BANK(new Move(Account.BANK, CLEARING, Part.WHOLE)),
-    TRANSFER_FROM_BANK(new Move(CLEARING, Account.BANK, Part.WHOLE)),
+    CLAWBACK_HELD(22, Cause.LATE_FACT, new Move(REFUNDS_DUE, CLEARING, Part.WHOLE)),
+    CLAWBACK_RELEASED(23, Cause.LATE_FACT, new Move(CLEARING, REFUNDS_DUE, Part.WHOLE)),
+    GATEWAY_FEE(24, Cause.LATE_FACT, new Move(Account.GATEWAY_FEES, CLEARING, Part.WHOLE)),
+    TRANSFER_TO_BANK(25, Cause.LATE_FACT, new Move(Account.BANK, CLEARING, Part.WHOLE)),
+    TRANSFER_FROM_BANK(26, Cause.LATE_FACT, new Move(CLEARING, Account.BANK, Part.WHOLE)),
     /** Follows a credit of a leg that isn't payable yet. */
-    FUNDS_DEFERRED(new Move(PAYABLE, Account.PENDING, Part.WHOLE)),
+    FUNDS_DEFERRED(27, Cause.PENDING_FUNDS, new Move(PAYABLE, Account.PENDING, Part.WHOLE)),
     /** Comes before a debit of such a leg, and covers it. */
-    FUNDS_DRAWN(new Move(Account.PENDING, PAYABLE, Part.WHOLE)),
-    FUNDS_RELEASED(new Move(Account.PENDING, PAYABLE, Part.WHOLE)),
+    FUNDS_DRAWN(28, Cause.PENDING_FUNDS, new Move(Account.PENDING, PAYABLE, Part.WHOLE)),
+    FUNDS_RELEASED(29, Cause.PENDING_FUNDS, new Move(Account.PENDING, PAYABLE, Part.WHOLE)),
     /** A leg's refunds have given back less fee or tax than their share, because others among them were declined. */
-    ROUNDING_RETURNED(new Move(FEES, PAYABLE, Part.FEE), new Move(TAX, PAYABLE, Part.TAX)),
-    ROUNDING_KEPT(new Move(PAYABLE, FEES, Part.FEE), new Move(PAYABLE, TAX, Part.TAX));
+    ROUNDING_RETURNED(30, Cause.LATE_FACT, new Move(FEES, PAYABLE, Part.FEE), new Move(TAX, PAYABLE, Part.TAX)),
+    ROUNDING_KEPT(31, Cause.LATE_FACT, new Move(PAYABLE, FEES, Part.FEE), new Move(PAYABLE, TAX, Part.TAX));
 
     public static final List<EntryKind> ALL = List.of(values());
+
+    /** Higher numbers mark something else in an entry's form. */
+    private static final @Nullable EntryKind[] BY_NUMBER = new EntryKind[120];
+
+    static {
+        for (EntryKind kind : ALL) {
+            Invariant.check(BY_NUMBER[kind.number] == null, "no two kinds share a number");
+            BY_NUMBER[kind.number] = kind;
+        }
+    }
+
+    /** What posts a kind. That decides whether a saga waits for the ledger to have it, and what its {@link Entry#transfer} names. */
+    public enum Cause {
+        /** The checkout waits for it. */
+        CHECKOUT,
+        /** The refund waits for it. */
+        REFUND,
+        PAYOUT,
+        REMITTANCE,
+        ADJUSTMENT,
+        /** Something in the gateway's own record that no saga asked for, or what follows from that. */
+        LATE_FACT,
+        /** The transfer is the break's id, a colon and its cause. */
+        BREAK,
+        PENDING_FUNDS
+    }
 
     public record Move(Account debit, Account credit, Part part) {}
 
@@ -93,29 +133,38 @@ public enum EntryKind {
         }
     }
 
+    private final int number;
+    private final Cause cause;
     private final List<Move> moves;
 
-    EntryKind(Move... moves) {
+    EntryKind(int number, Cause cause, Move... moves) {
+        this.number = number;
+        this.cause = cause;
         this.moves = List.of(moves);
+    }
+
+    /** How it is stored. */
+    int number() {
+        return number;
+    }
+
+    static EntryKind of(int number) {
+        EntryKind kind = number < BY_NUMBER.length ? BY_NUMBER[number] : null;
+        if (kind == null) {
+            throw MalformedException.unknown("entry kind", number);
+        }
+        return kind;
+    }
+
+    public Cause cause() {
+        return cause;
     }
 
     public List<Move> moves() {
         return moves;
     }
 
-    /** Whether it follows from the gateway's own record, so that no saga waits for it. */
-    public boolean isFromReconciliation() {
-        return (compareTo(CHARGEBACK) >= 0 && compareTo(TRANSFER_FROM_BANK) <= 0)
-                || this == ROUNDING_RETURNED
-                || this == ROUNDING_KEPT;
-    }
-
-    boolean movesPendingFunds() {
-        return this == FUNDS_DEFERRED || this == FUNDS_DRAWN || this == FUNDS_RELEASED;
-    }
-
-    /** Such an entry's transfer is the break's id, a colon and its cause. */
     public boolean isAboutBreak() {
-        return compareTo(BREAK_SURPLUS) >= 0 && compareTo(BREAK_CHARGED) <= 0;
+        return cause == Cause.BREAK;
     }
 }

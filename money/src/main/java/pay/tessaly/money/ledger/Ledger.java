@@ -154,7 +154,7 @@ public final class Ledger implements SagaStateMachine, Part {
     }
 
     private Payout reopen(LedgerCommand.PayOut taken, long nowMs, Effects effects) {
-        Payout payout = new Payout(taken.seller(), taken.id(), taken.currency(), taken.amount(), nowMs);
+        Payout payout = create(taken, nowMs);
         payout.reserve(journal);
         payout.forEachOpenCall(effects::opened);
         return payout;
@@ -193,7 +193,7 @@ public final class Ledger implements SagaStateMachine, Part {
 
     /** Books a payout that the gateway has made, whatever the balance. The id must be unused. */
     public void bookPaid(LedgerCommand.PayOut made, String operation, long nowMs, Effects effects) {
-        Payout payout = new Payout(made.seller(), made.id(), made.currency(), made.amount(), nowMs);
+        Payout payout = create(made, nowMs);
         payout.reserve(journal);
         payout.settle(new Outcome(made.firstAttempt(), Outcome.Result.SUCCEEDED, operation), journal, nowMs, effects);
         markIfFinished(payout, nowMs);
@@ -206,9 +206,19 @@ public final class Ledger implements SagaStateMachine, Part {
     }
 
     private Payout begin(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
-        Payout payout = new Payout(asked.seller(), asked.id(), asked.currency(), asked.amount(), nowMs);
+        Payout payout = create(asked, nowMs);
         payout.start(journal, finance.holds().stop(asked.seller()), effects);
         return payout;
+    }
+
+    private Payout create(LedgerCommand.PayOut asked, long nowMs) {
+        return new Payout(
+                asked.seller(),
+                asked.id(),
+                asked.currency(),
+                asked.amount(),
+                asked.origin().readableAt(level),
+                nowMs);
     }
 
     private Payout save(LedgerCommand.PayOut asked, Payout payout, Effects effects) {

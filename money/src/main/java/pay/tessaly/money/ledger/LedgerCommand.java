@@ -9,6 +9,7 @@ import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Transfer;
@@ -44,12 +45,11 @@ public sealed interface LedgerCommand extends Command {
         /** Its source may be upgraded a moment before this shard, and then sends it again. */
         @Override
         public FeatureLevel since() {
-            for (int i = 0; i < entries.size(); i++) {
-                if (entries.get(i).deferral() != null) {
-                    return FeatureLevel.V0_3;
-                }
+            FeatureLevel needed = FeatureLevel.V0_2;
+            for (Entry entry : entries) {
+                needed = needed.atLeast(entry.since()) ? needed : entry.since();
             }
-            return FeatureLevel.V0_2;
+            return needed;
         }
 
         @Override
@@ -59,14 +59,23 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
-    record PayOut(String seller, String id, String currency, long amount) implements LedgerCommand, Transfer {
+    record PayOut(String seller, String id, String currency, long amount, Origin origin)
+            implements LedgerCommand, Transfer {
+        public PayOut(String seller, String id, String currency, long amount) {
+            this(seller, id, currency, amount, Origin.UNKNOWN);
+        }
+
         @Override
         public void write(Encoder out) {
             write(PAY_OUT, out);
         }
 
         private void write(int tag, Encoder out) {
-            out.number(tag).text(seller).text(id).text(currency).number(amount);
+            origin.writeIfKnown(out.number(tag))
+                    .text(seller)
+                    .text(id)
+                    .text(currency)
+                    .number(amount);
         }
 
         @Override
@@ -80,7 +89,8 @@ public sealed interface LedgerCommand extends Command {
         }
 
         static PayOut read(Decoder in) {
-            return new PayOut(in.text(), in.text(), in.text(), in.number());
+            Origin origin = Origin.readIfKnown(in);
+            return new PayOut(in.text(), in.text(), in.text(), in.number(), origin);
         }
     }
 

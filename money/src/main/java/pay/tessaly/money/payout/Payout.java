@@ -14,9 +14,12 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 
@@ -49,6 +52,7 @@ public final class Payout extends OneStepSaga {
     private final String id;
     private final String currency;
     private final long amount;
+    private final Requester requester;
     private Phase phase = Phase.PENDING;
 
     /** Both are 0 for a payout that release 0.2 marked as returned, which kept no amount. */
@@ -57,12 +61,14 @@ public final class Payout extends OneStepSaga {
     private long returnedAmount;
     private long returnedAtMs = FinishTime.UNKNOWN;
 
-    public Payout(String seller, String id, String currency, long amount, long createdAtMs) {
+    public Payout(String seller, String id, String currency, long amount, Origin origin, long createdAtMs) {
         super(createdAtMs);
         this.seller = seller;
         this.id = id;
         this.currency = currency;
         this.amount = amount;
+        gateway = origin.gateway();
+        requester = origin.requester();
     }
 
     /** The check and the reservation are one step on the shard that has the balance, so no two payouts share funds. */
@@ -80,7 +86,8 @@ public final class Payout extends OneStepSaga {
     }
 
     public void reserve(Journal journal) {
-        journal.post(entry(EntryKind.PAYOUT_RESERVED, ""), createdAtMs);
+        journal.post(
+                entry(EntryKind.PAYOUT_RESERVED, "").from(new Origin(GatewayNumber.BY_HASH, requester)), createdAtMs);
         step.open(createdAtMs);
     }
 
@@ -90,7 +97,7 @@ public final class Payout extends OneStepSaga {
         }
         if (step.hasSucceeded()) {
             phase = Phase.PAID;
-            journal.post(entry(EntryKind.PAYOUT_PAID, step.operation()), nowMs);
+            journal.post(entry(EntryKind.PAYOUT_PAID, step.operation()).at(gateway), nowMs);
         } else if (step.isDeclined()) {
             phase = Phase.DECLINED;
             journal.post(entry(EntryKind.PAYOUT_FAILED, ""), nowMs);
@@ -147,7 +154,7 @@ public final class Payout extends OneStepSaga {
     @Override
     public void forEachOpenCall(Consumer<GatewayCall> action) {
         if (step.isOpen()) {
-            action.accept(step.call(OperationRef.Kind.PAYOUT, seller, id, amount, currency, ""));
+            action.accept(step.call(OperationRef.Kind.PAYOUT, seller, id, gateway, amount, currency, ""));
         }
     }
 
@@ -170,6 +177,11 @@ public final class Payout extends OneStepSaga {
         return phase;
     }
 
+    /** Unknown for a run's. */
+    public Requester requester() {
+        return requester;
+    }
+
     public String currency() {
         return currency;
     }
@@ -180,7 +192,11 @@ public final class Payout extends OneStepSaga {
 
     @Override
     public void write(Encoder out) {
-        out.text(currency).number(amount).number(createdAtMs);
+        new Origin(gateway, requester)
+                .writeIfKnown(out)
+                .text(currency)
+                .number(amount)
+                .number(createdAtMs);
         if (returns > 0) {
             out.number(RETURNS_FOLLOW).number(returns).number(returnedAmount).number(returnedAtMs);
         }
@@ -188,9 +204,9 @@ public final class Payout extends OneStepSaga {
     }
 
     public static Payout read(String key, Decoder in) {
-        Payout payout = new Payout(Saga.ownerOf(key), Saga.idOf(key), in.text(), in.number(), in.number());
-        if (in.fork().number() == RETURNS_FOLLOW) {
-            in.number();
+        Origin origin = Origin.readIfKnown(in);
+        Payout payout = new Payout(Saga.ownerOf(key), Saga.idOf(key), in.text(), in.number(), origin, in.number());
+        if (in.skipIf(RETURNS_FOLLOW)) {
             payout.returns = in.count();
             payout.returnedAmount = in.number();
             payout.returnedAtMs = in.number();

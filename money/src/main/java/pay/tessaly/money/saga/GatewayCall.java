@@ -1,32 +1,123 @@
 package pay.tessaly.money.saga;
 
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+
 /**
  * A committed intent to make one gateway operation. The same ref always comes with the same request.
  *
  * @param sinceMs when the intent was committed, by the wall clock. Its key wasn't used before
  * @param subject the payment method, or the gateway's id of the operation that this one builds on
- * @param reason why a void's or reversal's checkout is undone, which the gateway keeps for a restore. A capture has one once
- *     it {@link #isBarred is barred}, or if it {@link #isPerLeg is of one leg}. An authorization's is its {@link #returnUrl}. Otherwise empty
  */
-public record GatewayCall(OperationRef ref, long sinceMs, long amount, String currency, String subject, String reason) {
-    /** Starts the reason of a capture that its client asked for alone. The capture's terms follow. */
-    public static final String PER_LEG = "per_leg:";
+public record GatewayCall(
+        OperationRef ref,
+        GatewayNumber gateway,
+        long sinceMs,
+        long amount,
+        String currency,
+        String subject,
+        Detail detail) {
+    public static final Detail PLAIN = new Plain();
+
+    /** A plain call, to the gateway that its owner hashes to. */
+    public GatewayCall(OperationRef ref, long sinceMs, long amount, String currency, String subject, String reason) {
+        this(
+                ref,
+                GatewayNumber.BY_HASH,
+                sinceMs,
+                amount,
+                currency,
+                subject,
+                reason.isEmpty() ? PLAIN : new Undoing(reason));
+    }
+
+    /** What only some calls have. */
+    public sealed interface Detail {}
+
+    public record Plain() implements Detail {}
+
+    /** An authorization whose shopper may be challenged, and then goes to this URL. */
+    public record Challengeable(String returnUrl) implements Detail {}
+
+    /** A capture that its client asked for alone. The gateway keeps its terms for a restore. */
+    public record OneLeg(String terms) implements Detail {}
+
+    /** A capture whose hold is voided. No copy can succeed any more, so it need only be looked up. */
+    public record Barred() implements Detail {}
+
+    /** A void or reversal. The gateway keeps the reason for a restore. */
+    public record Undoing(String reason) implements Detail {}
 
     public boolean isPerLeg() {
-        return reason.startsWith(PER_LEG);
+        return detail instanceof OneLeg;
     }
 
-    /** Whether it is a capture whose hold is voided. No copy can succeed any more, so it need only be looked up. */
     public boolean isBarred() {
-        return ref.kind() == OperationRef.Kind.CAPTURE && !reason.isEmpty() && !isPerLeg();
+        return detail instanceof Barred;
     }
 
-    /** Where an authorization's shopper goes after a challenge, or empty if the order allows none. */
+    /** Empty if the order allows no challenge. */
     public String returnUrl() {
-        return ref.kind() == OperationRef.Kind.AUTHORIZATION ? reason : "";
+        return detail instanceof Challengeable(String url) ? url : "";
     }
 
-    public GatewayCall because(String why) {
-        return new GatewayCall(ref, sinceMs, amount, currency, subject, why);
+    /** What the gateway keeps as the operation's {@code metadata.reason}, or empty. */
+    public String reason() {
+        return switch (detail) {
+            case OneLeg(String terms) -> terms;
+            case Undoing(String reason) -> reason;
+            case Plain _, Challengeable _, Barred _ -> "";
+        };
+    }
+
+    /** Its gateway's place in the list. */
+    public int place(int gateways) {
+        return gateway.place(ref.owner(), gateways);
+    }
+
+    public GatewayCall with(Detail other) {
+        return new GatewayCall(ref, gateway, sinceMs, amount, currency, subject, other);
+    }
+
+    public GatewayCall since(long otherMs) {
+        return new GatewayCall(ref, gateway, otherMs, amount, currency, subject, detail);
+    }
+
+    public GatewayCall asAttempt(OperationRef other, long otherAmount) {
+        return new GatewayCall(other, gateway, sinceMs, otherAmount, currency, subject, detail);
+    }
+
+    /** All but the ref. This form is only ever in memory. */
+    public void writeTerms(Encoder out) {
+        out.number(gateway.number())
+                .number(sinceMs)
+                .number(amount)
+                .text(currency)
+                .text(subject);
+        switch (detail) {
+            case Plain _ -> out.number(0);
+            case Challengeable(String url) -> out.number(1).text(url);
+            case OneLeg(String terms) -> out.number(2).text(terms);
+            case Barred _ -> out.number(3);
+            case Undoing(String reason) -> out.number(4).text(reason);
+        }
+    }
+
+    public static GatewayCall readTerms(OperationRef ref, Decoder in) {
+        return new GatewayCall(
+                ref, GatewayNumber.of(in.count()), in.number(), in.number(), in.text(), in.text(), readDetail(in));
+    }
+
+    private static Detail readDetail(Decoder in) {
+        int tag = in.count();
+        return switch (tag) {
+            case 0 -> PLAIN;
+            case 1 -> new Challengeable(in.text());
+            case 2 -> new OneLeg(in.text());
+            case 3 -> new Barred();
+            case 4 -> new Undoing(in.text());
+            default -> throw MalformedException.unknown("detail of a call", tag);
+        };
     }
 }

@@ -4,6 +4,7 @@ package pay.tessaly.money.saga;
 public abstract class OneStepSaga implements Saga {
     protected final long createdAtMs;
     protected Step step = new Step();
+    protected GatewayNumber gateway = GatewayNumber.BY_HASH;
     protected long finishedAtMs = FinishTime.UNKNOWN;
 
     protected OneStepSaga(long createdAtMs) {
@@ -17,6 +18,10 @@ public abstract class OneStepSaga implements Saga {
     /** When it became final, or {@link FinishTime#UNKNOWN}. One that never called the gateway was final at once. */
     public long finishedAtMs() {
         return step.isUnused() ? createdAtMs : finishedAtMs;
+    }
+
+    public GatewayNumber gateway() {
+        return gateway;
     }
 
     public Step step() {

@@ -105,10 +105,35 @@ public final class Step implements Encodable {
         return true;
     }
 
+    /** @param amount the step's full one */
     public GatewayCall call(
-            OperationRef.Kind kind, String owner, String part, long amount, String currency, String subject) {
-        return new GatewayCall(
-                new OperationRef(kind, owner, part, attempt), sinceMs, amount - withheld, currency, subject, "");
+            OperationRef.Kind kind,
+            String owner,
+            String part,
+            GatewayNumber gateway,
+            long amount,
+            String currency,
+            String subject) {
+        var ref = new OperationRef(kind, owner, part, attempt);
+        return new GatewayCall(ref, gateway, sinceMs, amount - withheld, currency, subject, GatewayCall.PLAIN);
+    }
+
+    /** Whether it is still as it was made. */
+    public boolean isBlank() {
+        return state == State.UNUSED && !wasDone && !isReduced();
+    }
+
+    /** Whether {@link #succeededAs} would make its like. */
+    public boolean succeededAtOnce() {
+        return state == State.SUCCEEDED && attempt == 1 && !operation.isEmpty() && !wasDone && !isReduced();
+    }
+
+    public static Step succeededAs(String operation) {
+        Step step = new Step();
+        step.state = State.SUCCEEDED;
+        step.attempt = 1;
+        step.operation = operation;
+        return step;
     }
 
     public boolean isUnused() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.PostedEntry;
@@ -35,10 +36,17 @@ final class Shop {
         return new Order("u", "USD", "tok", 900, manual, legs);
     }
 
+    void upgrade(FeatureLevel level) {
+        orchestrator.upgrade(level);
+        desk.ledger().upgrade(level);
+    }
+
     Reply apply(Encodable command) {
         Reply reply = orchestrator.apply(new Decoder(command.toBytes()), desk.nowMs, new Effects());
         byte[] image = orchestrator.toBytes();
+        FeatureLevel level = orchestrator.level();
         orchestrator = new Orchestrator(history, 1);
+        orchestrator.upgrade(level);
         orchestrator.load(new Decoder(image));
         assertThat(orchestrator.toBytes()).isEqualTo(image);
         return reply;
@@ -52,6 +60,10 @@ final class Shop {
 
     void settle(GatewayCall call, Result result) {
         apply(new CheckoutCommand.Settle(new Outcome(call.ref(), result, result == Result.KEY_DEAD ? "" : "op")));
+    }
+
+    void post(Entry entry) {
+        orchestrator.post(entry);
     }
 
     LedgerCommand.Post outbox(int maxEntries) {
