@@ -34,7 +34,7 @@ class CheckGatewayIT {
     private static final Map<String, String> ENVIRONMENT =
             Map.of("TPAY_GATEWAY_KEY", "key", "TPAY_WEBHOOK_SECRET", SECRET);
     private static final String PROFILE =
-            "{'held_up_ms': 500, 'search_lag_ms': 2000, 'lists_captures': true, 'promises_bounds': true}";
+            "{'held_up_ms': 500, 'search_lag_ms': 2000, 'lists_captures': true, 'promises_bounds': true, 'closes_keys': true}";
 
     /** The check that must fail, the simulator's breaches, its weather, and what the check must say. */
     private static final String BREACHES = """
@@ -61,7 +61,7 @@ class CheckGatewayIT {
                     .map(row -> threads.submit(() -> check(profile, row[1], row[2])))
                     .toList();
 
-            assertThat(runCommand(profile)).doesNotContain("failed", "untested");
+            assertThat(runCommand(profile)).doesNotContain("failed", "untested", "limited");
             for (int row = 0; row < rows.size(); row++) {
                 assertThat(String.valueOf(runs.get(row).get().get(rows.get(row)[0])))
                         .contains("FAILED")
@@ -85,13 +85,50 @@ class CheckGatewayIT {
         }
     }
 
-    /** It outlasts any weather, each time under new keys. */
+    @Test
+    void saysWhatOnlyTheGatewayCouldPreventAndVouchesForNoMissingProfile() throws Exception {
+        try (GatewayServer gateway = gateway("{}", "{}", List.of())) {
+            takeBackACapture(gateway, "/sim/chargebacks");
+
+            Map<String, Finding> findings = CommandLine.populateCommand(
+                            new CheckGatewayCommand(), urlOf(gateway).toString(), "--token=tok_visa", "--watch=1")
+                    .run(ENVIRONMENT::get);
+
+            assertThat(List.of("disputes", "profile", "closes_keys"))
+                    .extracting(name -> findings.get(name).verdict())
+                    .containsOnly(Finding.Verdict.LIMITED);
+            assertThat(findings.values()).extracting(Finding::verdict).doesNotContain(Finding.Verdict.FAILED);
+        }
+    }
+
+    private static String passAChallenge(GatewayServer gateway) throws IOException, InterruptedException {
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            String fields = "'currency': 'USD', 'payment_method': 'tok_3ds', 'return_url': 'https://shop.example/'";
+            String hold = "";
+            while (hold.isEmpty()) {
+                hold = make(http, gateway, "authorizations", fields);
+            }
+            http.send(
+                    HttpRequest.newBuilder(urlOf(gateway).resolve("/challenges/" + hold + "/pass"))
+                            .POST(HttpRequest.BodyPublishers.noBody())
+                            .build(),
+                    HttpResponse.BodyHandlers.discarding());
+            return hold;
+        }
+    }
+
     private static void failACapture(GatewayServer gateway) throws IOException, InterruptedException {
+        takeBackACapture(gateway, "/sim/failures");
+    }
+
+    /** It outlasts any weather, each time under new keys. */
+    private static void takeBackACapture(GatewayServer gateway, String how) throws IOException, InterruptedException {
         AdminClient control = new AdminClient(urlOf(gateway), "key");
         try (HttpClient http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             for (int tries = 0;
-                    control.require("POST", "/sim/failures", "{\"count\": 1}")
+                    control.require("POST", how, "{\"count\": 1}")
                             .path("operations")
                             .isEmpty();
                     tries++) {
@@ -138,8 +175,11 @@ class CheckGatewayIT {
                 "{'late_ms': [0, 500], 'error_500_before': 0.05, 'error_500_after': 0.05, 'async': 0.2, 'echo_callback': 0.2}",
                 List.of(URI.create("http://127.0.0.1:" + callbackPort)))) {
             failACapture(gateway);
+            new AdminClient(urlOf(gateway), "key").require("PUT", "/sim/dispute-check", "{\"enabled\": true}");
+            takeBackACapture(gateway, "/sim/chargebacks");
             List<String> arguments = arguments(gateway, profile, "--watch=1", "--samples=150");
             arguments.addAll(List.of("--strict", "--callback-port=" + callbackPort));
+            arguments.add("--passed-authorization=" + passAChallenge(gateway));
             arguments.addFirst("check-gateway");
             try (Tpay command = Tpay.start(folder, ENVIRONMENT, arguments.toArray(String[]::new))) {
                 return command.expectExit(0);

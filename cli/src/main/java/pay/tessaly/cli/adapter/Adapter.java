@@ -118,7 +118,11 @@ record Adapter(HttpGateway.Endpoint endpoint, String key, GatewayProfile profile
     }
 
     private JsonNode read(JsonNode operation) {
-        return body(get(pathOf(operation.path("id").asString())), "a read by id");
+        return read(operation.path("id").asString());
+    }
+
+    JsonNode read(String id) {
+        return body(get(pathOf(id)), "a read of " + id);
     }
 
     static String pathOf(String operation) {
@@ -148,7 +152,7 @@ record Adapter(HttpGateway.Endpoint endpoint, String key, GatewayProfile profile
                 && json(answer.body()).path("code").asString("").equals("internal_error");
     }
 
-    private static boolean saysNothing(Response answer) {
+    static boolean saysNothing(Response answer) {
         return TRY_AGAIN.contains(answer.status()) || answer.status() >= 500;
     }
 

@@ -75,7 +75,7 @@ public final class CheckGatewayCommand implements Callable<Integer> {
                     "Take the adapter's callbacks on this loopback port, and check them with TPAY_WEBHOOK_SECRET.")
     private @Nullable Integer callbackPort;
 
-    @Option(names = "--strict", description = "Also exit 1 if a check is untested.")
+    @Option(names = "--strict", description = "Also exit 1 if a check is untested or limited.")
     private boolean strict;
 
     @Mixin
@@ -98,7 +98,7 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         return findings.values().stream()
                         .map(Finding::verdict)
                         .anyMatch(verdict ->
-                                verdict == Finding.Verdict.FAILED || (strict && verdict == Finding.Verdict.UNTESTED))
+                                verdict == Finding.Verdict.FAILED || (strict && verdict != Finding.Verdict.PASSED))
                 ? 1
                 : 0;
     }
@@ -160,14 +160,25 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         checks.put("voids", protocol::voids);
         checks.put("declines", protocol::declines);
         checks.put("challenge", protocol::challenge);
+        checks.put("passed_at", new PassCheck(adapter, sandbox.passedAuthorization)::run);
         checks.put("settlements", protocol::settlements);
         checks.put("failures", new FailureCheck(protocol)::run);
+        checks.put("disputes", new DisputeCheck(protocol)::run);
+        checks.put("profile", this::profileFinding);
+        checks.put("closes_keys", new ClosingCheck(adapter, sandbox, watchS * 1000L)::run);
         checks.put("key_ttl", profile::keyTtl);
         checks.put("search_lag_ms", profile::searchLag);
         checks.put("lists_captures", profile::listsCaptures);
         checks.put("held_up_ms", profile::heldUp);
         checks.put("promises_bounds", profile::storedErrors);
         return checks;
+    }
+
+    private Finding profileFinding() {
+        return declared.profile() != null
+                ? Finding.passed("it is declared; the checks below can disprove it, but not prove it")
+                : Finding.limited("none is declared, so nodes assume the standard bounds, which no run can prove; "
+                        + "write one from the provider's documents, and give --gateway-profile");
     }
 
     private static Map<String, Finding> runAll(Map<String, Supplier<Finding>> checks) {

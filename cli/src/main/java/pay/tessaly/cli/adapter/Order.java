@@ -1,6 +1,7 @@
 package pay.tessaly.cli.adapter;
 
 import java.util.UUID;
+import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.json.Json;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -81,8 +82,13 @@ record Order(String type, String key, ObjectNode body, String currency, String p
 
     /** Returns the operation, if it is well formed and this order's. */
     JsonNode own(JsonNode operation) {
+        int idChars = operation.path("id").asString("").length();
         Breach.unless(
-                operation.path("id").asString("").matches(".{1,32}")
+                idChars <= GatewayOperation.MAX_ID_CHARS,
+                () -> "an id has %d characters, and may have at most %d"
+                        .formatted(idChars, GatewayOperation.MAX_ID_CHARS));
+        Breach.unless(
+                idChars > 0
                         && operation.path("status").asString("").matches("pending|succeeded|declined|requires_action"),
                 () -> "this is no operation: " + operation);
         Breach.unless(

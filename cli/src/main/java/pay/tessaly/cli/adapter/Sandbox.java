@@ -25,6 +25,13 @@ final class Sandbox {
     String challengedToken;
 
     @Option(
+            names = "--passed-authorization",
+            paramLabel = "ID",
+            description = "An authorization whose 3-D Secure challenge you have passed.")
+    @Nullable
+    String passedAuthorization;
+
+    @Option(
             names = "--seller",
             defaultValue = "check-seller",
             paramLabel = "ID",

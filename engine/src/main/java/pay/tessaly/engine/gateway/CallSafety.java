@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.engine.gateway.Briefing.Copies;
 import pay.tessaly.engine.gateway.CallProgress.Doubt;
+import pay.tessaly.engine.gateway.CallState.Closing;
 import pay.tessaly.engine.gateway.CallState.FailedByOperator;
 import pay.tessaly.engine.gateway.CallState.GivenUp;
 import pay.tessaly.engine.gateway.CallState.HoldVoided;
@@ -37,6 +38,9 @@ import pay.tessaly.money.saga.Outcome;
  * payouts have none of these nets. So they also outwait a search that is far behind, and once a copy of theirs has gone
  * unanswered, no rejection fails them: the two waits wouldn't fit in the minute, and no wait bounds a broken gateway.
  * The reversal of a whole capture needn't outwait the search, since the gateway declines a second one.
+ *
+ * <p><b>A gateway that closes keys</b> needs none of this. A key that may have run is never sent again, but closed. That shows what
+ * it has made, and bars the copies that are still on their way. So nothing rests on the search, on a wait or on a key's lifetime.
  */
 final class CallSafety {
     private static final long SLACK_MS = 250;
@@ -68,7 +72,7 @@ final class CallSafety {
     private Doubt doubt = Doubt.NONE;
 
     /**
-     * It starts with a look-up, unless {@link #firstUsed} follows.
+     * It starts with a look-up or a closing, unless {@link #firstUsed} follows.
      *
      * @param lastSentMs no copy was sent after this
      */
@@ -77,6 +81,7 @@ final class CallSafety {
         this.kind = kind;
         this.keyKeptUntilMs = keyKeptUntilMs;
         use = new KeyUse(origin, lastSentMs);
+        stopReplays();
     }
 
     CallState state() {
@@ -86,6 +91,20 @@ final class CallSafety {
     private void become(CallState next) {
         Invariant.check(state.mayBecome(next), "a key that is given up is never sent again, nor a proof undone");
         state = next;
+    }
+
+    /** A lost cluster may have used any key of a call, so closing for its sake would never come to an unused one. */
+    private void stopReplays() {
+        become(closesKeys() && use.oursMayHaveRun() ? new Closing() : new LookingUp());
+    }
+
+    private boolean closesKeys() {
+        return profile.has(GatewayProfile.Feature.CLOSES_KEYS);
+    }
+
+    /** Whether the next request, if it is no copy, closes the key. */
+    boolean mustClose() {
+        return state instanceof Closing || (state instanceof GivenUp && closesKeys() && !isFailedByOperator());
     }
 
     /** The copy that was sent last was the first. */
@@ -103,7 +122,7 @@ final class CallSafety {
             return;
         }
         if (!(state instanceof GivenUp givenUp)) {
-            become(new LookingUp());
+            stopReplays();
         } else if (givenUp.provableAtMs() != NEVER) {
             long marginMs = before.needsSearch(kind) == profile.needsSearch(kind) ? 0 : profile.searchMarginMs(kind);
             long longerMs = profile.untilVisibleMs() - before.untilVisibleMs() + marginMs;
@@ -116,7 +135,7 @@ final class CallSafety {
      * answers with that operation, or with a decline.
      */
     void bar(long nowMs) {
-        if (profile.promisesBounds() || !profile.needsSearch(kind)) {
+        if (profile.canProveAbsence() || !profile.needsSearch(kind)) {
             become(new HoldVoided(nowMs + profile.searchMarginMs(kind)));
         }
     }
@@ -126,6 +145,7 @@ final class CallSafety {
             case Replayable(long untilMs) -> nowMs < untilMs;
             case OneCopyLeft(long untilMs) -> nowMs < untilMs;
             case LookingUp _, GivenUp _ -> false;
+            case Closing _ -> false;
         };
     }
 
@@ -167,6 +187,9 @@ final class CallSafety {
             doubt = Doubt.NO_OUTCOME;
         }
         if (ending == null) {
+            if (state instanceof Closing) {
+                stopReplays();
+            }
             return;
         }
         long atMs = Math.min(provableAtMs(), withSlack(nowMs + Math.max(note.provableInMs(), 2 * lagMs())));
@@ -254,6 +277,10 @@ final class CallSafety {
             return OptionalLong.empty();
         }
         use.unanswered();
+        if (closesKeys() && state instanceof Live) {
+            stopReplays();
+            return OptionalLong.empty();
+        }
         return gatewayResult == GatewayResult.Nothing.KEY_SPOILED && state instanceof Live
                 ? onStoredError(cannotSucceedTwice, nowMs)
                 : OptionalLong.empty();
@@ -284,7 +311,7 @@ final class CallSafety {
      * before this call could open, so a look-up decides on a new key as soon as this cluster's are too.
      */
     void giveUpLostKey(long nowMs) {
-        if (state instanceof Live && profile.promisesBounds()) {
+        if (state instanceof Live && profile.canProveAbsence()) {
             awaitNewKey(use.oursMayHaveRun() ? outwaitedMs() : nowMs);
         }
     }
@@ -296,7 +323,7 @@ final class CallSafety {
             return;
         }
         if (!forGood) {
-            become(new LookingUp());
+            stopReplays();
         } else if (!mayHaveRun()) {
             become(new RuledOut(Outcome.Result.DECLINED, withSlack(outwaitedMs())));
         } else if (isIrreversible() || !profile.promisesBounds()) {
@@ -323,6 +350,17 @@ final class CallSafety {
             allowReplay(askedMs, nowMs, replayWindowMs, knownMs);
         }
         return absent && askedMs >= provableAtMs() && isProved(knownMs) ? ending() : null;
+    }
+
+    /** Takes an answer to the key's closing that shows no operation. Returns the call's outcome if that is now proved. */
+    Outcome.@Nullable Result onClosed(GatewayResult gatewayResult) {
+        if (gatewayResult == GatewayResult.Nothing.REJECTED) {
+            raise(Doubt.UNPROVABLE);
+        }
+        if (!showsAbsence(gatewayResult) || isFailedByOperator()) {
+            return null;
+        }
+        return state instanceof GivenUp givenUp ? givenUp.ending() : Outcome.Result.KEY_DEAD;
     }
 
     /** Whether a look-up's answer has nothing that this call may have made. */
@@ -368,9 +406,12 @@ final class CallSafety {
     }
 
     private boolean isProved(long knownMs) {
-        boolean needsNoBounds =
-                state instanceof RuledOut || (state instanceof HoldVoided && !profile.needsSearch(kind));
-        return (needsNoBounds || isBounded()) && isVouched(knownMs >= madeByMs());
+        return (needsNoBounds() || isBounded()) && isVouched(knownMs >= madeByMs());
+    }
+
+    /** Whether a look-up is proof whatever the gateway promises of time. */
+    boolean needsNoBounds() {
+        return state instanceof RuledOut || (state instanceof HoldVoided && !profile.needsSearch(kind));
     }
 
     private boolean isBounded() {

@@ -12,6 +12,8 @@ import pay.tessaly.money.saga.Outcome;
  * (taken over)                                                                     LookingUp
  * Live                    an empty look-up that is vouched for                     Replayable, or OneCopyLeft if keys are short-lived
  * Live                    a rejection, a weaker profile, or OneCopyLeft's copy     LookingUp
+ * Live                    our copy may have run, at a gateway that closes keys     Closing, in place of the rows above and the next two
+ * Closing                 the last leader's word that none has                     LookingUp
  * Live                    a stored error, or a withdrawal                          Outwaiting, for a new key
  * Live                    a stored error, at a gateway that promises no bounds     Unprovable
  * Live                    ten seconds of rejections                                RuledOut, or Outwaiting if a copy may have run
@@ -21,12 +23,13 @@ import pay.tessaly.money.saga.Outcome;
  * any                     an operator's word                                       FailedByOperator
  * </pre>
  *
- * A call leaves doubt in any state once the gateway shows its operation. Otherwise it ends only from {@link GivenUp}.
+ * A call leaves doubt in any state once the gateway shows its operation. Otherwise it ends only from {@link Closing} or
+ * {@link GivenUp}. A gateway that closes keys is asked to in place of each look-up of a call that is given up, and at once.
  */
 sealed interface CallState {
     long NEVER = Long.MAX_VALUE;
 
-    /** The key may yet be sent. */
+    /** The key has not been given up. */
     sealed interface Live extends CallState {}
 
     /** Copies may go until this time, and a look-up comes next. */
@@ -37,6 +40,9 @@ sealed interface CallState {
 
     /** No copy may go before a look-up has found nothing. */
     record LookingUp() implements Live {}
+
+    /** The gateway is asked to close the key. That shows the operation, or lets the step go on under a new key. */
+    record Closing() implements Live {}
 
     /** The key is never sent again. A look-up that starts at {@link #provableAtMs} or later, and finds nothing, is proof. */
     sealed interface GivenUp extends CallState {

@@ -34,6 +34,12 @@ public interface Gateway {
     /** Like {@link #search}, but with no lag unless the profile {@link GatewayProfile#needsSearch needs the search}. */
     void lookUp(GatewayCall call, Consumer<GatewayResult> then);
 
+    /**
+     * Bars the call's key for good, so that no copy under it makes an operation from now on. The answer is that of {@link #searchAll},
+     * with no lag, or {@code REJECTED} if the gateway can't tell. Only for a profile that has {@code CLOSES_KEYS}.
+     */
+    void closeKey(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
+
     /** Like {@link #search}. It also gives the ids of all the call's operations that succeeded. */
     void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
 

@@ -35,7 +35,8 @@ public record GatewayOperation(
     public static final Comparator<GatewayOperation> FURTHEST_LAST =
             Comparator.comparing(GatewayOperation::traceStatus);
 
-    private static final int MAX_ID_CHARS = 32;
+    /** What real providers reserve. */
+    public static final int MAX_ID_CHARS = 255;
 
     /** A code is stored for ever and shown to clients, so anything else that a gateway puts there is dropped. */
     private static final Pattern DECLINE_CODE = Pattern.compile("[ -~]{1,64}");
@@ -125,8 +126,12 @@ public record GatewayOperation(
     }
 
     private static String checkedId(String id) {
-        if (id.isEmpty() || id.length() > MAX_ID_CHARS) {
-            throw new MalformedException("an operation needs an id of 1 to 32 characters");
+        if (id.isEmpty()) {
+            throw new MalformedException("an operation has no id");
+        }
+        if (id.length() > MAX_ID_CHARS) {
+            throw new MalformedException("an operation's id is too long: it has %d characters, and may have at most %d"
+                    .formatted(id.length(), MAX_ID_CHARS));
         }
         return id;
     }

@@ -1,7 +1,11 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.money.saga.OperationRef;
@@ -16,8 +20,16 @@ import tools.jackson.databind.JsonNode;
  * @param listsCaptures a read of an authorization shows its captures, with no lag
  * @param promisesBounds the two times are promises, and a key that has stored an error never makes an operation later.
  *     Without that no wait proves anything: a call that may have run gets no second key, and only an operator fails it
+ * @param features what it offers beyond the protocol's least
  */
-public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds) {
+public record GatewayProfile(
+        long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds, Set<Feature> features) {
+    /** Each is a field of the profile that may be left out, and is then false. */
+    public enum Feature {
+        /** It serves {@link Gateway#closeKey}, so no proof needs a search, a wait or a key's lifetime. */
+        CLOSES_KEYS
+    }
+
     /** What the protocol promises unless an adapter declares otherwise. */
     public static final GatewayProfile STANDARD = new GatewayProfile(30_000, 2000, true, true);
 
@@ -33,8 +45,12 @@ public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptu
     /** Whatever it promises, money moves once if it keeps keys for only this long, and holds no request up. */
     static final long TOLERATED_KEY_TTL_MS = 20_000;
 
+    public GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds) {
+        this(heldUpMs, searchLagMs, listsCaptures, promisesBounds, Set.of());
+    }
+
     /**
-     * No field has a default, since one that was left out by mistake would be a promise.
+     * Only features have a default, since another field that was left out by mistake would be a promise.
      *
      * @throws IllegalArgumentException saying what is wrong
      */
@@ -45,14 +61,26 @@ public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptu
         } catch (JacksonException malformed) {
             throw new IllegalArgumentException("it is not valid JSON: " + malformed.getOriginalMessage(), malformed);
         }
-        if (!Set.copyOf(fields.propertyNames()).equals(FIELDS)) {
-            throw new IllegalArgumentException("it must have exactly the fields " + new TreeSet<>(FIELDS));
+        List<String> optional = Stream.of(Feature.values()).map(Json::name).toList();
+        Set<String> others = new TreeSet<>(fields.propertyNames());
+        optional.forEach(others::remove);
+        if (!others.equals(FIELDS)) {
+            throw new IllegalArgumentException("it must have the fields %s, may have %s, and has %s"
+                    .formatted(new TreeSet<>(FIELDS), optional, fields.propertyNames()));
         }
         return new GatewayProfile(
                 time(fields, "held_up_ms"),
                 time(fields, "search_lag_ms"),
                 flag(fields, "lists_captures"),
-                flag(fields, "promises_bounds"));
+                flag(fields, "promises_bounds"),
+                featuresWith(name -> fields.has(name) && flag(fields, name)));
+    }
+
+    /** Those whose names pass the test. */
+    static Set<Feature> featuresWith(Predicate<String> name) {
+        return Stream.of(Feature.values())
+                .filter(feature -> name.test(Json.name(feature)))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     private static long time(JsonNode fields, String name) {
@@ -70,6 +98,15 @@ public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptu
         return fields.path(name).booleanValue();
     }
 
+    public boolean has(Feature feature) {
+        return features.contains(feature);
+    }
+
+    public GatewayProfile with(Set<Feature> offered) {
+        return new GatewayProfile(heldUpMs, searchLagMs, listsCaptures, promisesBounds, offered);
+    }
+
+    /** Without its features, which release 0.4 would refuse. */
     String toJson() {
         return "{\"held_up_ms\": %s, \"search_lag_ms\": %s, \"lists_captures\": %s, \"promises_bounds\": %s}"
                 .formatted(heldUpMs, searchLagMs, listsCaptures, promisesBounds);
@@ -81,11 +118,23 @@ public record GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptu
                 Math.max(heldUpMs, other.heldUpMs),
                 Math.max(searchLagMs, other.searchLagMs),
                 listsCaptures && other.listsCaptures,
-                promisesBounds && other.promisesBounds);
+                promisesBounds && other.promisesBounds,
+                common(features, other.features));
+    }
+
+    static Set<Feature> common(Set<Feature> some, Set<Feature> others) {
+        return others.containsAll(some)
+                ? some
+                : some.stream().filter(others::contains).collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Whether it can ever be known that a copy which may have run has made nothing. */
+    boolean canProveAbsence() {
+        return promisesBounds || has(Feature.CLOSES_KEYS);
     }
 
     GatewayProfile withoutListedCaptures() {
-        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds);
+        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds, features);
     }
 
     /** How much longer than with the standard profile it takes until a search shows all that was sent. */

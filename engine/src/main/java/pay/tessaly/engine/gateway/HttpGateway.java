@@ -25,6 +25,22 @@ import tools.jackson.core.JsonGenerator;
 public final class HttpGateway implements Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
     private static final long LOG_EVERY_NS = 5_000_000_000L;
+    private static final String CHECK_ADDRESS = "; check --gateway and TPAY_GATEWAY_KEY";
+
+    public static final String CLOSE_PATH = "/v1/keys/close";
+
+    private enum Purpose {
+        CREATE,
+        READ,
+        CLOSE;
+
+        static Purpose of(Request request) {
+            if (request.method().equals("GET")) {
+                return READ;
+            }
+            return request.target().equals(CLOSE_PATH) ? CLOSE : CREATE;
+        }
+    }
 
     /** An HTTP client for one of the gateway's addresses. */
     @FunctionalInterface
@@ -93,7 +109,7 @@ public final class HttpGateway implements Gateway {
                 "content-type",
                 "application/json",
                 "idempotency-key",
-                References.key(ref.attempt() == 1 ? reference : reference + ':' + ref.attempt()));
+                keyOf(ref, reference));
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
         long expected = GatewayOperation.fingerprint(call, reference);
         exchange(
@@ -101,6 +117,10 @@ public final class HttpGateway implements Gateway {
                 new Request("POST", path, headers, body),
                 answer -> HttpAnswers.match(HttpAnswers.operation(answer), expected),
                 then);
+    }
+
+    private static String keyOf(OperationRef ref, String reference) {
+        return References.key(ref.attempt() == 1 ? reference : reference + ':' + ref.attempt());
     }
 
     private static void writeFields(GatewayCall call, JsonGenerator json) {
@@ -183,17 +203,35 @@ public final class HttpGateway implements Gateway {
     @Override
     public void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then) {
         List<String> succeeded = new ArrayList<>();
-        Function<byte[], GatewayResult> reader = body -> {
-            List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
-            for (GatewayOperation each : found) {
-                if (HttpAnswers.match(each, fingerprint(call)) instanceof GatewayResult.Decided decided
-                        && decided.succeeded()) {
-                    succeeded.add(each.id());
-                }
+        find(call.ref(), body -> pickAll(call, body, succeeded), found -> then.accept(found, succeeded));
+    }
+
+    private GatewayResult pickAll(GatewayCall call, byte[] body, List<String> succeeded) {
+        List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
+        for (GatewayOperation each : found) {
+            if (HttpAnswers.match(each, fingerprint(call)).isSuccess()) {
+                succeeded.add(each.id());
             }
-            return pick(call, found);
-        };
-        find(call.ref(), reader, gatewayResult -> then.accept(gatewayResult, succeeded));
+        }
+        return pick(call, found);
+    }
+
+    /** An empty list names no call, so the answer counts only if it repeats the key. */
+    @Override
+    public void closeKey(GatewayCall call, BiConsumer<GatewayResult, List<String>> then) {
+        String reference = references.reference(call.ref());
+        String key = keyOf(call.ref(), reference);
+        byte[] asked =
+                Json.object(json -> json.writeStringProperty("key", key).writeStringProperty("reference", reference));
+        Headers headers = Headers.of("authorization", authorization, "content-type", "application/json");
+        List<String> succeeded = new ArrayList<>();
+        exchange(
+                call.ref(),
+                new Request("POST", CLOSE_PATH, headers, asked),
+                body -> Json.MAPPER.readTree(body).path("closed").asString("").equals(key)
+                        ? pickAll(call, body, succeeded)
+                        : GatewayResult.Nothing.MISMATCH,
+                found -> then.accept(found, succeeded));
     }
 
     @Override
@@ -257,46 +295,54 @@ public final class HttpGateway implements Gateway {
             OperationRef ref, Request request, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
         Endpoint endpoint = endpoints.get(placeOf(ref));
         // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
-        String method = request.method();
+        Purpose purpose = Purpose.of(request);
         OperationRef.Kind kind = ref.kind();
         endpoint.send(request, timeouts.nextMs(ref.kind()), response -> {
             if (response.status() == 401) {
                 endpoint.keyRefused();
             }
-            then.accept(interpret(kind, method, response, reader));
+            then.accept(interpret(kind, purpose, response, reader));
         });
     }
 
     private GatewayResult interpret(
-            OperationRef.Kind kind, String method, Response response, Function<byte[], GatewayResult> reader) {
+            OperationRef.Kind kind, Purpose purpose, Response response, Function<byte[], GatewayResult> reader) {
         try {
             return switch (response.status()) {
                 case 200, 202 -> reader.apply(response.body());
                 case 409 -> GatewayResult.Nothing.STILL_RUNNING;
                 case 429, 503 -> new GatewayResult.Throttled(HttpAnswers.retryAfterMs(response.headers()));
                 case 500 ->
-                    method.equals("POST") && HttpAnswers.isGatewaysOwnError(response.body())
+                    purpose == Purpose.CREATE && HttpAnswers.isGatewaysOwnError(response.body())
                             ? GatewayResult.Nothing.KEY_SPOILED
                             : GatewayResult.Nothing.NO_ANSWER;
                 case 400, 404, 422 -> {
-                    complain(kind, method, "status " + response.status());
+                    complain(kind, purpose, "status " + response.status() + adviceOnRejection(purpose));
                     yield GatewayResult.Nothing.REJECTED;
                 }
-                case 401 -> complain(kind, method, "status 401");
+                case 401 -> complain(kind, purpose, "status 401" + CHECK_ADDRESS);
                 default -> GatewayResult.Nothing.NO_ANSWER;
             };
-        } catch (JacksonException | MalformedException _) {
-            return complain(kind, method, "a body that isn't an operation");
+        } catch (MalformedException wrong) {
+            return complain(kind, purpose, "a body that can't be used, since " + wrong.getMessage());
+        } catch (JacksonException _) {
+            return complain(kind, purpose, "a body that isn't an operation" + CHECK_ADDRESS);
         }
     }
 
+    private static String adviceOnRejection(Purpose purpose) {
+        return purpose == Purpose.CLOSE
+                ? "; it can't tell what became of the key, or it lacks " + CLOSE_PATH + ", which closes_keys promises"
+                : CHECK_ADDRESS;
+    }
+
     /** The body isn't logged, since it may repeat the payment method. */
-    private GatewayResult complain(OperationRef.Kind kind, String method, String what) {
+    private GatewayResult complain(OperationRef.Kind kind, Purpose purpose, String what) {
         if (System.nanoTime() - loggedAtNs >= LOG_EVERY_NS) {
             loggedAtNs = System.nanoTime();
             LOG.warn(
-                    "the gateway answered a {} for one {} with {}; check --gateway and TPAY_GATEWAY_KEY",
-                    method,
+                    "the gateway answered a {} for one {} with {}",
+                    purpose == Purpose.READ ? "GET" : "POST",
                     Json.name(kind),
                     what);
         }

@@ -25,6 +25,15 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** A gateway's Retry-After counts up to this, so that a payment still ends soon after the gateway is back. */
     private static final long MAX_RETRY_AFTER_MS = 5000;
 
+    /** How a call that is {@link Activity#SEARCHING} asks whether its operation exists. */
+    private enum Inquiry {
+        CANARY,
+        LOOK_UP,
+        CLOSING,
+        /** A look-up after a closing that has failed, as all do before a restored cluster resumes. It may find, but proves nothing. */
+        GLANCE
+    }
+
     private final CallDispatcher dispatcher;
 
     final CallSafety.Origin origin;
@@ -61,7 +70,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private boolean over;
 
     private Activity activity = Activity.QUEUED;
-    private boolean asksForCanary;
+    private Inquiry inquiry = Inquiry.LOOK_UP;
     private @Nullable CallResult lastResult;
     private int requests;
     private long pauseEndMs;
@@ -199,14 +208,25 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             gateway.send(call, this);
         } else {
             activity = Activity.SEARCHING;
-            asksForCanary = safety.awaitsCanary(absence(), askedMs);
-            if (asksForCanary) {
-                absence().searchCanary(this::onCanary);
-            } else {
-                gateway.lookUp(call, this);
-            }
+            inquire(call, gateway);
         }
         return true;
+    }
+
+    private void inquire(GatewayCall call, Gateway gateway) {
+        if (inquiry == Inquiry.CLOSING && lastResult != CallResult.THROTTLED) {
+            inquiry = safety().needsNoBounds() ? Inquiry.LOOK_UP : Inquiry.GLANCE;
+            gateway.lookUp(call, this);
+        } else if (safety().mustClose()) {
+            inquiry = Inquiry.CLOSING;
+            gateway.closeKey(call, (answer, _) -> accept(answer));
+        } else if (safety().awaitsCanary(absence(), askedMs)) {
+            inquiry = Inquiry.CANARY;
+            absence().searchCanary(this::onCanary);
+        } else {
+            inquiry = Inquiry.LOOK_UP;
+            gateway.lookUp(call, this);
+        }
     }
 
     /** Whether it would give back money that the gateway has taken back since, and isn't known to have made an operation. */
@@ -225,7 +245,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** For an answer that is no refusal. A stored error comes from the call's own service, and a canary from any. */
     boolean showsServiceUp(GatewayResult answer) {
         return activity == Activity.SENDING
-                || (answer.isOperation() && !(activity == Activity.SEARCHING && asksForCanary));
+                || (answer.isOperation() && !(activity == Activity.SEARCHING && inquiry == Inquiry.CANARY));
     }
 
     private void onCanary(GatewayResult gatewayResult) {
@@ -322,12 +342,18 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             if (rowsCount && findsInFeed(gatewayResult, nowMs)) {
                 return;
             }
-            Outcome.Result proved = safety().onLookedUp(
-                            gatewayResult,
-                            askedMs,
-                            nowMs,
-                            dispatcher.scheduler().safeWindowMs(),
-                            absence().vouchedMs());
+            if (inquiry == Inquiry.GLANCE) {
+                afterGlance(gatewayResult);
+                return;
+            }
+            Outcome.Result proved = inquiry == Inquiry.CLOSING
+                    ? safety().onClosed(gatewayResult)
+                    : safety().onLookedUp(
+                                    gatewayResult,
+                                    askedMs,
+                                    nowMs,
+                                    dispatcher.scheduler().safeWindowMs(),
+                                    absence().vouchedMs());
             boolean mayBeInUnknownRow = rowsCount && rows.haveUnknown();
             if (proved != null && !mayBeInUnknownRow) {
                 dispatcher.report(this, new Outcome(ref(), proved, ""));
@@ -351,6 +377,14 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             dispatcher.scheduler().enqueueAfterLookUp(this);
         } else {
             markUnknown();
+            retry(0);
+        }
+    }
+
+    private void afterGlance(GatewayResult gatewayResult) {
+        if (gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
+            startAfter(0);
+        } else {
             retry(0);
         }
     }

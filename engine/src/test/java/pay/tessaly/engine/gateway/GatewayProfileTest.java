@@ -26,4 +26,23 @@ class GatewayProfileTest {
                 .hasMessageContaining("not valid JSON")
                 .hasMessageContaining("comment");
     }
+
+    @Test
+    void aFeatureIsOptionalAndStaysOutOfWhatOlderNodesRead() {
+        GatewayProfile closing = GatewayProfile.parse(
+                FILE.replace("}", ", \"closes_keys\": true}").getBytes(UTF_8));
+        GatewayProfile plain = GatewayProfile.parse(FILE.getBytes(UTF_8));
+
+        assertThat(closing.features()).containsExactly(GatewayProfile.Feature.CLOSES_KEYS);
+        assertThat(closing.and(plain)).isEqualTo(plain);
+        assertThat(closing.toJson()).isEqualTo(FILE);
+    }
+
+    @Test
+    void aMisspeltFeatureIsRefused() {
+        assertThatThrownBy(() -> GatewayProfile.parse(
+                        FILE.replace("}", ", \"close_keys\": true}").getBytes(UTF_8)))
+                .hasMessageContaining("closes_keys")
+                .hasMessageContaining("close_keys");
+    }
 }

@@ -67,6 +67,22 @@ class HttpGatewayTest {
                 (gateway, then) -> gateway.lookUp(CALL, then));
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            200 | {"closed": "t:c:c:s:1", "operations": []}   | NOT_FOUND
+            200 | {"closed": "t:c:c:s:1:2", "operations": []} | MISMATCH
+            200 | {"operations": []}                          | MISMATCH
+            200 | {"closed": "t:c:c:s:1"}                     | NO_ANSWER
+            500 | {"code": "internal_error"}                  | NO_ANSWER
+            422 | {"code": "outcome_unknown"}                 | REJECTED
+            """)
+    void onlyAWholeAnswerAboutItsOwnKeyClosesIt(int status, String body, GatewayResult.Nothing expected) {
+        assertThat(ask(
+                        answer(status, body),
+                        (gateway, then) -> gateway.closeKey(CALL, (found, _) -> then.accept(found))))
+                .isEqualTo(expected);
+    }
+
     @Test
     void capturesAreSearchedForOnceAnAuthorizationLacksTheirList() {
         Response unlisted = answer(200, "{\"id\": \"op_hold\", \"operations\": []}");

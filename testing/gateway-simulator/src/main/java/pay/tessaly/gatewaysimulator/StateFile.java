@@ -14,7 +14,7 @@ import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
 
 /** Keeps a gateway's operations from an orderly stop to the next start. */
 record StateFile(Path file) {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     void save(SimulatedGateway gateway) {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
@@ -37,11 +37,11 @@ record StateFile(Path file) {
     SimulatedGateway load(LongFunction<SimulatedGateway> withSalt, long nowUs) {
         try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
             int version = in.readInt();
-            if (version != VERSION) {
-                throw new IOException("it has format version " + version + ", and this build reads " + VERSION);
+            if (version < 1 || version > VERSION) {
+                throw new IOException("it has format version " + version + ", and this build reads up to " + VERSION);
             }
             SimulatedGateway gateway = withSalt.apply(in.readLong());
-            gateway.load(in, nowUs);
+            gateway.load(in, version > 1, nowUs);
             return gateway;
         } catch (IOException e) {
             throw new UncheckedIOException("can't read " + file + ": " + e, e);

@@ -32,6 +32,7 @@ final class Book {
 
     volatile boolean voidSparesChallenge;
     volatile boolean noFailureRows;
+    volatile boolean declinesDisputedRefunds;
 
     private final Object[] familyLocks;
     private final TextIndex byReference;
@@ -108,7 +109,7 @@ final class Book {
         }
     }
 
-    private static Decline decline(Order order, Operation parent, boolean issuerDeclines) {
+    private Decline decline(Order order, Operation parent, boolean issuerDeclines) {
         Magic magic = parent.magic();
         if (order.type() == OperationType.CAPTURE) {
             if (parent.status() != OperationStatus.SUCCEEDED) {
@@ -125,13 +126,25 @@ final class Book {
         } else if (order.type() == OperationType.REFUND) {
             if (parent.status() != OperationStatus.SUCCEEDED) {
                 return Decline.CAPTURE_NOT_SUCCEEDED;
-            } else if (order.amount() > parent.uncovered()) {
+            } else if (order.amount() > parent.uncovered() - (declinesDisputedRefunds ? disputed(parent) : 0)) {
                 return Decline.EXCEEDS_CAPTURE;
             }
             issuerDeclines |=
                     magic == Magic.DECLINE_REFUND && order.labels().metadata().containsKey("refund");
         }
         return issuerDeclines ? Decline.ISSUER_DECLINED : Decline.NONE;
+    }
+
+    /** What chargebacks have taken of a capture, and no won dispute has given back. */
+    private long disputed(Operation capture) {
+        return withReference(capture.labels().reference()).stream()
+                .filter(each -> each.parent() == capture.handle())
+                .mapToLong(each -> switch (each.type()) {
+                    case CHARGEBACK -> each.amount();
+                    case CHARGEBACK_REVERSAL -> -each.amount();
+                    default -> 0;
+                })
+                .sum();
     }
 
     private Operation append(Draft draft, Decline decline, boolean pending) {
@@ -195,18 +208,25 @@ final class Book {
         return captures.reversed();
     }
 
-    /** Each operation shows in the search after a lag of its own. */
-    List<Operation> search(String reference, long nowUs, long leastLagUs) {
+    /** Oldest first, with no lag. */
+    List<Operation> withReference(String reference) {
         List<Operation> found = new ArrayList<>();
         for (int next = byReference.get(reference);
                 next != 0;
                 next = log.get(next).earlierWithReference()) {
-            long lagUs = Math.floorMod(HashCommon.murmurHash3(ids.salt() + next), SEARCH_LAG_US_MAX);
-            if (log.get(next).createdUs() + Math.max(lagUs, leastLagUs) <= nowUs) {
-                found.add(log.get(next));
-            }
+            found.add(log.get(next));
         }
         return found.reversed();
+    }
+
+    /** Each operation shows in the search after a lag of its own. */
+    List<Operation> search(String reference, long nowUs, long leastLagUs) {
+        return withReference(reference).stream()
+                .filter(each -> {
+                    long lagUs = Math.floorMod(HashCommon.murmurHash3(ids.salt() + each.handle()), SEARCH_LAG_US_MAX);
+                    return each.createdUs() + Math.max(lagUs, leastLagUs) <= nowUs;
+                })
+                .toList();
     }
 
     /** Faults are noted by reference, because a dropped request has no operation yet. */

@@ -14,6 +14,7 @@ enum CallKind {
     READ(null),
     SEARCH(null),
     SETTLEMENTS(null),
+    CLOSE_KEY(null),
     UNKNOWN(null);
 
     static final String READ_PREFIX = "/v1/operations/";
@@ -39,6 +40,7 @@ enum CallKind {
             case "/v1/voids" -> VOID;
             case "/v1/refunds" -> REFUND;
             case "/v1/payouts" -> PAYOUT;
+            case "/v1/keys/close" -> CLOSE_KEY;
             default -> UNKNOWN;
         };
     }

@@ -2,6 +2,7 @@ package pay.tessaly.gatewaysimulator.rules;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.Breaches;
 import pay.tessaly.gatewaysimulator.model.ControlJson;
@@ -24,7 +25,9 @@ final class ControlApi {
     private final SimulatedGateway gateway;
     private final LateFacts lateFacts;
 
-    record KeyCheck(@Nullable Boolean enabled) {}
+    record Switch(@Nullable Boolean enabled) {}
+
+    record Ids(int length) {}
 
     record Breaks(@Nullable List<FeedBreak.Kind> kinds) {}
 
@@ -52,7 +55,9 @@ final class ControlApi {
             case "PUT /sim/weather" -> schedule(Schedule.steady(weather(body(request, ObjectNode.class))));
             case "PUT /sim/schedule" -> schedule(body(request, Schedule.class));
             case "PUT /sim/breaches" -> breach(body(request, Breaches.class));
-            case "PUT /sim/key-check" -> keyCheck(body(request, KeyCheck.class));
+            case "PUT /sim/key-check" -> turn(request, gateway::checkKeys);
+            case "PUT /sim/dispute-check" -> turn(request, enabled -> gateway.book.declinesDisputedRefunds = enabled);
+            case "PUT /sim/ids" -> lengthen(body(request, Ids.class));
             case "GET /sim/stats" -> json(gateway.stats());
             case "GET /sim/operations" -> dump(Query.of(request));
             case "POST /sim/mailbox" ->
@@ -98,11 +103,17 @@ final class ControlApi {
         return json(wanted);
     }
 
-    private Response keyCheck(KeyCheck wanted) {
+    private static Response turn(Request request, Consumer<Boolean> check) {
+        Switch wanted = body(request, Switch.class);
         if (wanted.enabled == null) {
             throw Refusal.badRequest("enabled must be true or false");
         }
-        gateway.checkKeys(wanted.enabled);
+        check.accept(wanted.enabled);
+        return json(wanted);
+    }
+
+    private Response lengthen(Ids wanted) {
+        gateway.book.ids.lengthenTo(wanted.length);
         return json(wanted);
     }
 

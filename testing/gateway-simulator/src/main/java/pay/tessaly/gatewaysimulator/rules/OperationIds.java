@@ -9,17 +9,38 @@ import java.util.Arrays;
  * Turns a handle into an id that looks random, and back, so that ids need no index. The salt keeps the ids of different
  * gateway processes apart, and makes an id that this one never issued fail to decode.
  */
-record OperationIds(long salt) {
+final class OperationIds {
     private static final String DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
     private static final int BASE = 62;
     private static final String PREFIX = "op_";
     private static final int NUMBER_END = PREFIX.length() + 11;
     private static final int LENGTH = PREFIX.length() + 16;
+    private static final int LENGTH_MAX = 1000;
+
+    private final long salt;
+    private volatile int length = LENGTH;
+
+    OperationIds(long salt) {
+        this.salt = salt;
+    }
+
+    long salt() {
+        return salt;
+    }
+
+    /** Pads every id, also those that have been shown already. */
+    void lengthenTo(int chars) {
+        if (chars < LENGTH || chars > LENGTH_MAX) {
+            throw Refusal.badRequest("length must be from " + LENGTH + " to " + LENGTH_MAX);
+        }
+        length = chars;
+    }
 
     String id(int handle) {
         long number = HashCommon.mix(salt ^ Integer.toUnsignedLong(handle));
         long check = HashCommon.murmurHash3(number);
-        byte[] id = Arrays.copyOf(PREFIX.getBytes(US_ASCII), LENGTH);
+        byte[] id = Arrays.copyOf(PREFIX.getBytes(US_ASCII), length);
+        Arrays.fill(id, LENGTH, id.length, (byte) 'x');
         writeDigits(id, PREFIX.length(), NUMBER_END, number);
         writeDigits(id, NUMBER_END, LENGTH, check);
         return new String(id, US_ASCII);
@@ -27,7 +48,7 @@ record OperationIds(long salt) {
 
     /** Returns 0 unless the id is one of this gateway's. */
     int handle(String id) {
-        if (id.length() != LENGTH) {
+        if (id.length() != length) {
             return 0;
         }
         long number = 0;

@@ -43,6 +43,13 @@ record OperationJson(Book book) {
         return new Response(200, Headers.JSON, object(json -> array(json, "operations", operations)));
     }
 
+    Response closed(String key, List<Operation> operations) {
+        return new Response(
+                200,
+                Headers.JSON,
+                object(json -> array(json.writeStringProperty("closed", key), "operations", operations)));
+    }
+
     byte[] event(Operation operation, OperationStatus shown) {
         return object(json -> {
             json.writeObjectPropertyStart("operation");

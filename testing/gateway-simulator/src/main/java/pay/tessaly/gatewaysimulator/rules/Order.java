@@ -16,13 +16,8 @@ record Order(OperationType type, long amount, String currency, String parentId, 
     private static final int METADATA_MAX = 10;
 
     static Order parse(OperationType type, byte[] json) {
-        JsonNode body;
-        try {
-            body = ControlJson.MAPPER.readTree(json);
-        } catch (JacksonException e) {
-            throw Refusal.badRequest("the body is not JSON");
-        }
-        String reference = text(body.path("reference"), "reference", REFERENCE_CHARS_MAX);
+        JsonNode body = tree(json);
+        String reference = reference(body);
         String destination = type == OperationType.PAYOUT ? text(body, "destination") : returnUrl(body);
         var labels = new Labels(reference, destination, metadata(body.path("metadata")));
         return switch (type) {
@@ -36,6 +31,18 @@ record Order(OperationType type, long amount, String currency, String parentId, 
             case CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, BANK_TRANSFER, RESERVE_HOLD ->
                 throw new IllegalArgumentException("No caller orders a " + type);
         };
+    }
+
+    static JsonNode tree(byte[] json) {
+        try {
+            return ControlJson.MAPPER.readTree(json);
+        } catch (JacksonException e) {
+            throw Refusal.badRequest("the body is not JSON");
+        }
+    }
+
+    static String reference(JsonNode body) {
+        return text(body.path("reference"), "reference", REFERENCE_CHARS_MAX);
     }
 
     private static String returnUrl(JsonNode body) {
@@ -90,7 +97,7 @@ record Order(OperationType type, long amount, String currency, String parentId, 
         return text(body.path(field), field, TEXT_CHARS_MAX);
     }
 
-    private static String text(JsonNode value, String name, int charsMax) {
+    static String text(JsonNode value, String name, int charsMax) {
         if (!value.isString()
                 || value.stringValue().isEmpty()
                 || value.stringValue().length() > charsMax) {

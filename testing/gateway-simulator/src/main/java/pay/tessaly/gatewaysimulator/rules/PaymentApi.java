@@ -114,27 +114,32 @@ final class PaymentApi implements Handler {
 
     /** A read has no effect until it finishes, when it shows the state of that moment. */
     private Work read(CallKind kind, Request request) {
-        if (kind == CallKind.READ) {
-            Operation operation = book.find(Query.path(request).substring(CallKind.READ_PREFIX.length()));
-            if (operation == null) {
-                throw Refusal.notFound("there is no such operation");
+        return switch (kind) {
+            case READ -> {
+                Operation operation = book.find(Query.path(request).substring(CallKind.READ_PREFIX.length()));
+                if (operation == null) {
+                    throw Refusal.notFound("there is no such operation");
+                }
+                yield new Work.Answer(operation.labels().reference(), () -> json.read(operation, listedUpToUs()));
             }
-            return new Work.Answer(operation.labels().reference(), () -> json.read(operation, listedUpToUs()));
-        } else if (kind == CallKind.SEARCH) {
-            String reference = Query.of(request).text("reference");
-            return new Work.Answer(
-                    reference,
-                    () -> json.list(book.search(
-                            reference,
-                            worker.nowUs(),
-                            worker.gateway().breaches().searchLagMs() * 1000)));
-        } else if (kind == CallKind.SETTLEMENTS) {
-            Query query = Query.of(request);
-            long after = query.number("after", 0, 0, Long.MAX_VALUE);
-            int limit = (int) query.number("limit", 1000, 1, SETTLEMENT_ROWS_MAX);
-            return new Work.Answer("", () -> new Response(200, CSV, book.feed.csv(after, limit)));
-        }
-        throw Refusal.notFound("there is no such call");
+            case SEARCH -> {
+                String reference = Query.of(request).text("reference");
+                yield new Work.Answer(
+                        reference,
+                        () -> json.list(book.search(
+                                reference,
+                                worker.nowUs(),
+                                worker.gateway().breaches().searchLagMs() * 1000)));
+            }
+            case CLOSE_KEY -> writes.close(request);
+            case SETTLEMENTS -> {
+                Query query = Query.of(request);
+                long after = query.number("after", 0, 0, Long.MAX_VALUE);
+                int limit = (int) query.number("limit", 1000, 1, SETTLEMENT_ROWS_MAX);
+                yield new Work.Answer("", () -> new Response(200, CSV, book.feed.csv(after, limit)));
+            }
+            default -> throw Refusal.notFound("there is no such call");
+        };
     }
 
     private long listedUpToUs() {

@@ -7,6 +7,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.crypto.spec.SecretKeySpec;
 import pay.tessaly.gatewaysimulator.model.Breaches;
 import pay.tessaly.gatewaysimulator.model.DumpPage;
@@ -31,6 +33,13 @@ public final class SimulatedGateway {
 
     final Book book;
     final TextIndex keys;
+
+    /** They are kept for good, whatever becomes of {@link #keys}. */
+    final TextIndex closedKeys;
+
+    /** By reference, how many stored errors will yet make their operation. */
+    final Map<String, Integer> uncompleted = new ConcurrentHashMap<>();
+
     final Counters counters = new Counters();
     final Mailboxes mailboxes = new Mailboxes();
 
@@ -55,6 +64,7 @@ public final class SimulatedGateway {
         this.salt = salt;
         this.book = new Book(salt, stripes);
         this.keys = new TextIndex(stripes);
+        this.closedKeys = new TextIndex(stripes);
     }
 
     /** Serves the payment protocol, the control API and {@code /healthz}, on the thread of these surroundings. */
@@ -154,11 +164,15 @@ public final class SimulatedGateway {
     public void save(DataOutput out) throws IOException {
         book.save(out);
         keys.save(out);
+        closedKeys.save(out);
     }
 
     /** For a new gateway with the salt and stripes of the one that was saved. */
-    public void load(DataInput in, long nowUs) throws IOException {
+    public void load(DataInput in, boolean hasClosedKeys, long nowUs) throws IOException {
         book.load(in, nowUs);
         keys.load(in);
+        if (hasClosedKeys) {
+            closedKeys.load(in);
+        }
     }
 }

@@ -8,6 +8,7 @@ import pay.tessaly.gatewaysimulator.rules.Operation.Draft;
 import pay.tessaly.gatewaysimulator.rules.Operation.Mark;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import tools.jackson.databind.JsonNode;
 
 /** Runs the calls that make operations: the key check, the effect, and what follows from it. */
 final class Writes {
@@ -16,6 +17,8 @@ final class Writes {
             new Refusal(422, "key_reused", "the idempotency key was used with another request").response();
     private static final Response RUNNING =
             new Refusal(409, "key_in_use", "the first request with this key is still running").response();
+    private static final Response CANNOT_TELL =
+            new Refusal(422, "outcome_unknown", "the request that stored an error may yet be completed").response();
 
     private final Worker worker;
     private final Book book;
@@ -42,7 +45,7 @@ final class Writes {
         created = false;
         Operation operation = book.log.get(worker.gateway()
                 .keys
-                .update(key, known -> remembers(known, draft.createdUs()) ? known : create(draft, weather)));
+                .update(key, known -> remembers(known, draft.createdUs()) ? known : create(key, draft, weather)));
         String reference = order.labels().reference();
         if (created) {
             return firstCall(operation, reference, weather, fault, latencyUs);
@@ -54,6 +57,20 @@ final class Writes {
         // A 500 belongs to the key, so a replay gets one only if the first call did.
         return new Work.Answer(
                 reference, () -> book.has(operation, Mark.FAILED) ? Work.FAILURE : json.answer(operation));
+    }
+
+    /** It takes effect as it finishes. A copy that has passed the key check by then holds the key's lock until it can be found. */
+    Work close(Request request) {
+        JsonNode body = Order.tree(request.body());
+        String key = Order.text(body.path("key"), "key", KEY_CHARS_MAX);
+        String reference = Order.reference(body);
+        return new Work.Answer(reference, () -> {
+            worker.gateway().closedKeys.update(key, _ -> 1);
+            worker.gateway().keys.get(key);
+            return worker.gateway().uncompleted.containsKey(reference)
+                    ? CANNOT_TELL
+                    : json.closed(key, book.withReference(reference));
+        });
     }
 
     private boolean remembers(int known, long nowUs) {
@@ -70,16 +87,18 @@ final class Writes {
         return book.require(order.parentId(), ofCapture ? OperationType.CAPTURE : OperationType.AUTHORIZATION);
     }
 
-    private int create(Draft draft, Weather weather) {
+    private int create(String key, Draft draft, Weather weather) {
         created = true;
+        if (worker.gateway().closedKeys.get(key) != 0) {
+            return storeError(new Draft(draft.order(), draft.labels(), draft.parent(), false, draft.createdUs()));
+        }
         if (!draft.real()) {
             Long completesMs = worker.gateway().breaches().errorCompletesMs();
             if (completesMs != null) {
+                worker.gateway().uncompleted.merge(draft.order().labels().reference(), 1, Integer::sum);
                 worker.surroundings().schedule(completesMs * 1000, () -> complete(draft));
             }
-            return book.log
-                    .append(draft, Decline.NONE, OperationStatus.DECLINED)
-                    .handle();
+            return storeError(draft);
         }
         OperationType type = draft.order().type();
         boolean pending = type != OperationType.AUTHORIZATION
@@ -88,14 +107,21 @@ final class Writes {
                 .handle();
     }
 
+    private int storeError(Draft unreal) {
+        return book.log.append(unreal, Decline.NONE, OperationStatus.DECLINED).handle();
+    }
+
     private void complete(Draft failed) {
         var draft = new Draft(failed.order(), failed.labels(), failed.parent(), true, worker.nowUs());
         book.endFirstCall(book.create(draft, false, false), false, worker.nowUs());
+        worker.gateway()
+                .uncompleted
+                .computeIfPresent(failed.order().labels().reference(), (_, count) -> count == 1 ? null : count - 1);
     }
 
     private Work firstCall(Operation operation, String reference, Weather weather, Fault fault, long latencyUs) {
         Magic magic = operation.type() == OperationType.AUTHORIZATION ? operation.magic() : Magic.NONE;
-        boolean failed = fault.answers500() || magic == Magic.ERROR;
+        boolean failed = fault.answers500() || !operation.isReal() || magic == Magic.ERROR;
         boolean pending = book.status(operation) == OperationStatus.PENDING;
         if (magic == Magic.ERROR || magic == Magic.TIMEOUT) {
             book.noteFault(reference);

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * The gateway breaks one of its promises, or several at once. Within the margins, each final status is true and money
  * moves once. Beyond them, money that no payment accounts for is a break. Either way, the hold of a key that was given
- * up or dropped is voided.
+ * up or dropped is voided. A gateway that closes keys is always within the margins.
  */
 public final class BrokenBounds implements Scenario {
     private static final Set<OperationType> MONEY =
@@ -140,15 +140,19 @@ public final class BrokenBounds implements Scenario {
                 .collect(Collectors.toSet());
         for (OperationRecord operation : succeeded()) {
             if (MONEY.contains(operation.type()) && !booked.contains(operation.id())) {
-                Violation.unless(!breach.isWithinMargins, "with %s, no payment accounts for %s", breach, operation);
+                Violation.unless(!isWithinMargins(), "with %s, no payment accounts for %s", breach, operation);
                 Violation.unless(reported.contains(operation.id()), "with %s, no break reports %s", breach, operation);
                 time.count("money that moved unasked, as a break", 1);
             }
         }
-        if (breach.isWithinMargins) {
+        if (isWithinMargins()) {
             MoneyMovesOnce.check(new Evidence(
                     shoppers.resources(), List.of(), List.of(), List.of(), journal, journal, withoutSpareHolds()));
         }
+    }
+
+    private boolean isWithinMargins() {
+        return breach.isWithinMargins || world.closesKeys();
     }
 
     private List<OperationRecord> succeeded() {

@@ -23,7 +23,8 @@ public record Suite(
         String name,
         Function<Timeline, Shape> shape,
         Function<World, List<Scenario>> scenarios,
-        FeatureLevel foundedAt) {
+        FeatureLevel foundedAt,
+        Consumer<World> beforeFounding) {
     private static final long SETTLE_MS = 60_000;
 
     /** @param violation null if every promise was kept */
@@ -41,6 +42,19 @@ public record Suite(
 
     public Suite(String name, Function<Timeline, Shape> shape, Function<World, List<Scenario>> scenarios) {
         this(name, shape, scenarios, FeatureLevel.LATEST);
+    }
+
+    public Suite(
+            String name,
+            Function<Timeline, Shape> shape,
+            Function<World, List<Scenario>> scenarios,
+            FeatureLevel foundedAt) {
+        this(name, shape, scenarios, foundedAt, _ -> {});
+    }
+
+    /** The same run in a world that is set up differently. */
+    Suite variant(String prefix, Consumer<World> setUp) {
+        return new Suite(prefix + name, shape, scenarios, foundedAt, beforeFounding.andThen(setUp));
     }
 
     public Result run(long seed, @Nullable Consumer<String> trace) {
@@ -61,6 +75,7 @@ public record Suite(
         Timeline time = world.time();
         time.trace(world.shape()::toString);
         RetriesPauseAndEnd.watch(world);
+        beforeFounding.accept(world);
         world.found();
         List<Scenario> parts = scenarios.apply(world);
         time.passMs(world.shape().faultyMs());

@@ -123,7 +123,7 @@ public final class Suites {
             new Listed(new Suite("console", Shape::small, world -> standard(world, new Operator(world))), 30),
             new Listed(new Suite("busy", Suites::busyShape, world -> payments(world, 5, new Faults(world))), 2));
 
-    public static final List<Listed> ALL = Stream.of(
+    private static final List<Listed> PLAIN = Stream.of(
                     SMALL.stream(),
                     GatewaySuites.all(),
                     OverlapSuites.all(),
@@ -142,6 +142,9 @@ public final class Suites {
                     SplitSuites.all())
             .flatMap(each -> each)
             .toList();
+
+    public static final List<Listed> ALL =
+            Stream.concat(PLAIN.stream(), GatewayVariants.of(PLAIN)).toList();
 
     private Suites() {}
 

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
@@ -19,6 +20,7 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.View;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
@@ -41,6 +43,7 @@ public final class World {
     private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
     private final FeatureLevel build;
     private boolean healed;
+    private @Nullable GatewayProfile gatewayProfile;
 
     public World(Timeline time, Shape shape) {
         this(time, shape, FeatureLevel.LATEST);
@@ -73,6 +76,15 @@ public final class World {
         Violation.unless(time.passUntil(this::isReady, FOUNDING_MS), "the new cluster isn't ready: %s", this);
     }
 
+    /** For every machine that is added from now on. */
+    public void declare(GatewayProfile profile) {
+        gatewayProfile = profile;
+    }
+
+    public boolean closesKeys() {
+        return gatewayProfile != null && gatewayProfile.has(GatewayProfile.Feature.CLOSES_KEYS);
+    }
+
     /** A machine in the next zone. It joins when it is started. */
     public Machine addMachine() {
         return addMachine(shape.zones() == 0 ? "" : "zone" + machines.size() % shape.zones(), ShardKinds.ALL);
@@ -82,6 +94,7 @@ public final class World {
         String name = "n" + machines.size();
         Machine machine =
                 new Machine(this, new Member(name, address(name), zone, roles, shape.reactors(), Member.State.ACTIVE));
+        machine.declare(gatewayProfile);
         machines.add(machine);
         byName.put(name, machine);
         byAddress.put(machine.address(), machine);

@@ -1,0 +1,40 @@
+package pay.tessaly.simulation.suite;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.simulation.suite.Suites.Listed;
+import pay.tessaly.simulation.world.World;
+
+/** Other suites, run again at a gateway that differs from the standard one. Each map has the seeds that a build runs. */
+final class GatewayVariants {
+    private static final Map<String, Integer> CLOSING = Map.of(
+            "broken-bounds", 24,
+            "faults", 40,
+            "upgrade", 6,
+            "restore", 6,
+            "lost-history", 4,
+            "challenges", 4,
+            "split-legs", 2);
+
+    private GatewayVariants() {}
+
+    static Stream<Listed> of(List<Listed> plain) {
+        return variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys);
+    }
+
+    private static void closeKeys(World world) {
+        world.declare(new GatewayProfile(30_000, 2000, true, true, Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
+    }
+
+    private static Stream<Listed> variants(
+            List<Listed> plain, String prefix, Map<String, Integer> seeds, Consumer<World> setUp) {
+        return plain.stream()
+                .map(Listed::suite)
+                .filter(suite -> seeds.containsKey(suite.name()))
+                .map(suite -> new Listed(suite.variant(prefix, setUp), seeds.getOrDefault(suite.name(), 0)));
+    }
+}
