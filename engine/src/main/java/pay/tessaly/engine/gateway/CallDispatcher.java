@@ -46,6 +46,7 @@ public final class CallDispatcher {
     private final Encoder scratch = new Encoder();
     private final Pauses pauses;
     private final LeaseWaiters leaseWaiters;
+    private final CallGate gate;
     private final ShardFeed feed;
     private final SearchCanary canaries;
     private final Briefings briefings;
@@ -73,6 +74,7 @@ public final class CallDispatcher {
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
         leaseWaiters = new LeaseWaiters(leader, scheduler::enqueue);
+        gate = new CallGate(leader.gate());
         briefings = new Briefings(this, leader);
         this.feed = feed;
         canaries = new SearchCanary(scheduler.gateway());
@@ -89,7 +91,9 @@ public final class CallDispatcher {
         if (call.isBarred()) {
             resume(call);
         } else {
-            startUnused(call);
+            int attemptsBefore = call.ref().attempt() - 1;
+            long delayMs = attemptsBefore == 0 ? 0 : InFlightCall.pauseMs(attemptsBefore - 1, loop.random());
+            gate.start(addUnused(call), call.ref(), delayMs);
         }
     }
 
@@ -99,19 +103,23 @@ public final class CallDispatcher {
         start(call);
     }
 
-    InFlightCall startUnused(GatewayCall call) {
-        int attemptsBefore = call.ref().attempt() - 1;
+    InFlightCall startEarlyCapture(GatewayCall call) {
+        InFlightCall capture = addUnused(call);
+        gate.startEarlyCapture(capture, call.ref().owner());
+        return capture;
+    }
+
+    private InFlightCall addUnused(GatewayCall call) {
         InFlightCall inFlightCall = add(call, CallSafety.Origin.NOBODY, 0);
         if (!call.isPerLeg()) {
             gatherer.opened(inFlightCall, call.ref());
         }
-        inFlightCall.startAfter(attemptsBefore == 0 ? 0 : InFlightCall.pauseMs(attemptsBefore - 1, loop.random()));
         return inFlightCall;
     }
 
     /** Takes on a capture that has just been committed, but may have been sent early. */
     public void resume(GatewayCall call) {
-        add(call, CallSafety.Origin.EARLIER_LEADER, mostAgeMs(call.sinceMs())).startAfter(0);
+        gate.start(add(call, CallSafety.Origin.EARLIER_LEADER, mostAgeMs(call.sinceMs())), call.ref(), 0);
     }
 
     /** @param listener gets each checkout whose authorization may have run twice, as its outcome is proposed or its call ends */
@@ -142,7 +150,7 @@ public final class CallDispatcher {
         InFlightCall inFlightCall = add(call, origin, mostAgeMs(call.sinceMs()));
         briefings.takenOver(inFlightCall, call.ref());
         long leastMs = Priority.of(call.ref().kind()).isTransfer() ? BRIEFING_MS : 1;
-        inFlightCall.startAfter(leastMs + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
+        gate.start(inFlightCall, call.ref(), leastMs + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
     }
 
     public Briefings briefings() {

@@ -118,7 +118,7 @@ final class SpareHold {
             onSuccess.run();
             proceed(checkout);
         };
-        ask(gateway()::send, call, answer -> {
+        sendOnceArchived(call, answer -> {
             if (answer.isSuccess()) {
                 done.run();
             } else if (answer instanceof GatewayResult.Decided || answer == GatewayResult.Nothing.KEY_SPOILED) {
@@ -132,6 +132,20 @@ final class SpareHold {
                         done.run();
                     }
                 });
+            }
+        });
+    }
+
+    /** A restored cluster must agree that the hold is spare, and that the capture isn't the checkout's own. */
+    private void sendOnceArchived(GatewayCall call, Consumer<GatewayResult> then) {
+        if (busy) {
+            return;
+        }
+        busy = true;
+        dispatcher.leader().gate().whenArchived(() -> {
+            busy = false;
+            if (dispatcher.mayCall()) {
+                ask(gateway()::send, call, then);
             }
         });
     }
