@@ -187,7 +187,7 @@ final class RaftMember {
 
     /** For whatever vouches for this replica's log or term. */
     void transmitWhenDurable(int to, RaftMessage message) {
-        log.whenDurable(() -> transmit(to, message, 0));
+        log.sendWhenDurable(() -> transmit(to, message, 0));
     }
 
     void guarded(Runnable callback) {

@@ -131,7 +131,7 @@ final class RestartRule {
         if (log.isStandingDurable()) {
             task.run();
         } else {
-            log.whenDurable(() -> whenReportable(task));
+            log.sendWhenDurable(() -> whenReportable(task));
         }
     }
 

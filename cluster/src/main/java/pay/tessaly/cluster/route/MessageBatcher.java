@@ -15,6 +15,9 @@ import pay.tessaly.cluster.host.Loop;
 public final class MessageBatcher {
     private static final int FULL_PACKET_BYTES = 1 << 20;
 
+    /** A buffer that has grown beyond this isn't kept, or each peer's would come to be as large as the largest packet. */
+    private static final int MAX_SPARE_BYTES = 256 << 10;
+
     /** Well above what heartbeats come to. Below it, waiting would gather little. */
     private static final double BUSY_MESSAGES_PER_S = 500;
 
@@ -71,7 +74,9 @@ public final class MessageBatcher {
     private void flush() {
         packets.forEach((address, packet) -> {
             network.accept(address, packet.toBytes());
-            spare.push(packet.clear());
+            if (packet.array().length <= MAX_SPARE_BYTES) {
+                spare.push(packet.clear());
+            }
         });
         packets.clear();
     }

@@ -13,7 +13,8 @@ import pay.tessaly.cluster.host.KeyPositions;
 
 /** A shard's history as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
 final class History implements ShardHistory {
-    private static final int BLOCK_BYTES = 128 << 10;
+    static final int BLOCK_BYTES = 128 << 10;
+
     private static final int USUAL_RECORD_BYTES = 512;
 
     /** Of a read that found its record cut short. */

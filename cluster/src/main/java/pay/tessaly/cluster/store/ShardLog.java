@@ -8,6 +8,9 @@ import pay.tessaly.base.Invariant;
 
 /** One replica's Raft log, term and epochs. Changes show at once and become durable later: see {@link #whenDurable}. */
 public final class ShardLog {
+    /** Far more than a leader has on their way. It takes a minute of heartbeats to get there. */
+    private static final int MAX_HELD_MESSAGES = 256;
+
     /** Where a log ends, and the mark that is in force there. */
     public record End(LogPosition last, QuorumMark mark) {}
 
@@ -210,6 +213,13 @@ public final class ShardLog {
             wal.whenDurable(writtenUpTo, loop, this::release);
         }
         held.add(new Held(writtenUpTo, task));
+    }
+
+    /** Like {@link #whenDurable}, for a message that may be lost. It is, once a hung disk has held up many. */
+    public void sendWhenDurable(Runnable send) {
+        if (held.size() < MAX_HELD_MESSAGES) {
+            whenDurable(send);
+        }
     }
 
     /** Where the last change ends in the write-ahead log. */

@@ -151,7 +151,8 @@ public final class Storage {
     }
 
     private Executor worker(int shard) {
-        return workers.computeIfAbsent(shard, _ -> host.workers().get());
+        return workers.computeIfAbsent(
+                shard, _ -> new ShardWorker(host.workers().get(), wal));
     }
 
     /** Saves a {@link LogSummary} if the log has changed. One loop calls it, a few times a second at most. */

@@ -37,6 +37,7 @@ final class Wal {
     private long lastRecordEnd;
     private long end;
     private boolean writing;
+    private int pauses;
 
     private volatile long durable;
 
@@ -93,11 +94,25 @@ final class Wal {
         add(run, record, followsSync);
         end = run.position + run.bytes.size();
         lastRecordEnd = end;
-        if (!writing) {
+        writeSoon();
+        return end;
+    }
+
+    /** Starts no further write until as many calls of {@link #resume}. */
+    synchronized void pause() {
+        pauses++;
+    }
+
+    synchronized void resume() {
+        pauses--;
+        writeSoon();
+    }
+
+    private void writeSoon() {
+        if (!writing && pauses == 0 && !unwritten.isEmpty()) {
             writing = true;
             writer.execute(this::write);
         }
-        return end;
     }
 
     private void add(Run run, Encoder record, boolean followsSync) {
@@ -112,12 +127,15 @@ final class Wal {
         return position <= durable;
     }
 
-    synchronized void whenDurable(long position, Executor loop, Runnable task) {
-        if (isDurable(position)) {
-            loop.execute(task);
-        } else {
-            waiters.add(new Waiter(position, loop, task));
+    void whenDurable(long position, Executor loop, Runnable task) {
+        synchronized (this) {
+            if (!isDurable(position)) {
+                waiters.add(new Waiter(position, loop, task));
+                return;
+            }
         }
+        // Outside the lock, since a shard's worker takes its own first.
+        loop.execute(task);
     }
 
     synchronized long end() {
@@ -163,10 +181,8 @@ final class Wal {
             durable = upTo;
             spares.push(runs.getFirst().bytes);
             waiters.removeIf(waiter -> waiter.position <= upTo && done.add(waiter));
-            writing = !unwritten.isEmpty();
-            if (writing) {
-                writer.execute(this::write);
-            }
+            writing = false;
+            writeSoon();
         }
         done.forEach(waiter -> waiter.loop.execute(waiter.task));
     }

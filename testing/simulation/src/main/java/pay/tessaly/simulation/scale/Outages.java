@@ -45,8 +45,14 @@ public final class Outages implements Scenario {
         return Shape.small(time).withNodes(3, 0).withFaultyMs(65_000);
     }
 
-    /** It first moves the cluster to machines that have one role each. */
     public static Scenario ofLedger(World world) {
+        List<Machine> ledger = separateLedger(world);
+        new Probe(world, 500, 1500);
+        return new Outages(world, 3000, ledger);
+    }
+
+    /** Moves the cluster to machines that have one role each, and gives the ledger's. */
+    public static List<Machine> separateLedger(World world) {
         List<Machine> first = world.machines();
         List<Machine> ledger = new ArrayList<>();
         for (int each = 0; each < Shard.MIN_REPLICAS; each++) {
@@ -60,8 +66,7 @@ public final class Outages implements Scenario {
         Rest.await(world);
         first.forEach(Machine::retire);
         world.time().passMs(3000);
-        new Probe(world, 500, 1500);
-        return new Outages(world, 3000, ledger);
+        return ledger;
     }
 
     public static Scenario ofZone(World world, long afterMs) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.admission.Contention;
+import pay.tessaly.simulation.admission.LongOutage;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -21,7 +22,10 @@ public final class AdmissionSuites {
                 listed("slow-gateway", Contention::slowGateway, 2),
                 listed("stray-refusals", Contention::strayRefusals, 3),
                 listed("pending-payouts", Contention::pendingPayouts, 2),
-                listed("brownout", Contention::brownout, 2));
+                listed("brownout", Contention::brownout, 2),
+                new Suites.Listed(
+                        new Suite("long-outages", LongOutage::shape, world -> List.of(new LongOutage(world))),
+                        LongOutage.Part.values().length));
     }
 
     private static Suites.Listed listed(String name, Consumer<Contention> story, int quickSeeds) {

@@ -38,6 +38,7 @@ public final class Machine {
     private final Timeline time;
     private final int driftPerMillion;
     private final List<SimulatedLoop> loops = new ArrayList<>();
+    private final List<NodeProcess.Strand> workers = new ArrayList<>();
     private Member member;
     private @Nullable GatewayProfile gatewayProfile;
     private String clusterSecret = Client.ADMIN_KEY;
@@ -120,6 +121,7 @@ public final class Machine {
         disk.mount(started);
         long originMs = time.random().nextLong(-1L << 40, 1L << 40);
         loops.clear();
+        workers.clear();
         for (int reactor = 0; reactor < member.cores(); reactor++) {
             loops.add(new SimulatedLoop(started.newStrand(false), originMs));
         }
@@ -131,7 +133,10 @@ public final class Machine {
                         world.machineAt(address).ifPresent(to -> world.wires().send(this, to, packet)),
                 disk,
                 logWriter,
-                () -> started.newStrand(true),
+                () -> {
+                    workers.add(started.newStrand(true));
+                    return workers.getLast();
+                },
                 _ -> world.store().open(name(), task -> {
                     if (!started.isDead()) {
                         task.run();
@@ -222,6 +227,11 @@ public final class Machine {
     /** Makes some writers wait, as a slow or full disk does. */
     public Runnable stallDisk() {
         return process.stall(true);
+    }
+
+    /** From now on only the log is written, as if the shards' files were on a volume that hangs. */
+    public void hangWorkers() {
+        workers.forEach(worker -> worker.delayTurns(Long.MAX_VALUE / 4));
     }
 
     /** From now on, as on a slow disk, each write of the log takes this much longer. */

@@ -22,6 +22,7 @@ public final class Timeline {
         }
     }
 
+    private final long seed;
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final SplittableRandom random;
     private final @Nullable Consumer<String> trace;
@@ -38,6 +39,7 @@ public final class Timeline {
     int blockedThreads;
 
     public Timeline(long seed, @Nullable Consumer<String> trace) {
+        this.seed = seed;
         random = new SplittableRandom(seed);
         this.trace = trace;
     }
@@ -66,6 +68,10 @@ public final class Timeline {
                 repeat(meanGapMs, condition, task);
             }
         });
+    }
+
+    public long seed() {
+        return seed;
     }
 
     public void passMs(long durationMs) {
