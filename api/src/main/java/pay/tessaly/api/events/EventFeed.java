@@ -99,7 +99,7 @@ public final class EventFeed implements FeedPager.Feed<Event> {
                     json,
                     "events",
                     ReleaseOrder.beforeLaterRefunds(page.items()),
-                    event -> EventViews.of(event.named(exchange.placement().settings()))
+                    event -> event.view(EventViews::of, exchange.placement().settings())
                             .write(json));
             json.writeStringProperty("next", page.next().text(exchange.placement()))
                     .writeBooleanProperty("more", page.more());

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.LateFact;
@@ -46,14 +48,25 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
     /**
      * @param subject with the type, it names the event, also after a restore
      * @param atMs when it happened, or {@link FinishTime#UNKNOWN} if release 0.2 kept no time
+     * @param previousSubject what named it in an earlier release, if a reader may know it by that. Otherwise empty
      */
-    public record View(String type, String subject, long atMs, Consumer<JsonGenerator> data) {
+    public record View(String type, String subject, long atMs, Consumer<JsonGenerator> data, String previousSubject) {
+        public View(String type, String subject, long atMs, Consumer<JsonGenerator> data) {
+            this(type, subject, atMs, data, "");
+        }
+
         String id() {
-            return "evt_" + UUID.nameUUIDFromBytes((type + ' ' + subject).getBytes(UTF_8));
+            return idOf(subject);
+        }
+
+        private String idOf(String name) {
+            return "evt_" + UUID.nameUUIDFromBytes((type + ' ' + name).getBytes(UTF_8));
         }
 
         public void write(JsonGenerator json) {
-            json.writeStringProperty("id", id()).writeStringProperty("type", type);
+            json.writeStringProperty("id", id());
+            Json.optional(json, "previous_id", previousSubject.isEmpty() ? "" : idOf(previousSubject));
+            json.writeStringProperty("type", type);
             if (atMs != FinishTime.UNKNOWN) {
                 json.writeStringProperty("timestamp", Json.time(atMs));
             }
@@ -75,13 +88,21 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
     }
 
     /**
-     * With the key that its id is made from. A late fact's has changed in V0_4, to tell several gateways' apart. With one gateway it keeps
-     * the old one here, so that a fact which an earlier release booked, and a restored cluster books again, is one event.
+     * A late fact's key changed in V0_4, to tell several gateways' apart. A fact that an earlier release booked, and a restored
+     * cluster books again, must still be one event. With one gateway its id is therefore made from the old key. With several,
+     * two facts may share that, so a restored cluster gives both ids.
      */
-    public Event named(Map<String, String> clusterSettings) {
-        return kind == Stored.LATE_FACT && !GatewaySettings.hasSeveral(clusterSettings)
-                ? new Event(kind, LateFact.read(new Decoder(value)).plainKey(), value)
-                : this;
+    public View view(Function<Event, View> views, Map<String, String> clusterSettings) {
+        View view = views.apply(this);
+        if (kind != Stored.LATE_FACT) {
+            return view;
+        }
+        String oldKey = LateFact.read(new Decoder(value)).plainKey();
+        if (!GatewaySettings.hasSeveral(clusterSettings)) {
+            return new View(view.type, oldKey, view.atMs, view.data);
+        }
+        boolean mayBeKnown = clusterSettings.containsKey(Placement.NAME_SETTING) && !oldKey.equals(key);
+        return mayBeKnown ? new View(view.type, key, view.atMs, view.data, oldKey) : view;
     }
 
     public static String typeOf(LateFact fact) {

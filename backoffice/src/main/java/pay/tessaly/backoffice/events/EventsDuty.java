@@ -62,8 +62,8 @@ public final class EventsDuty implements Duty {
         this.ownership = ownership;
         this.seal = seal;
         this.receivers = receivers;
-        this.views = event ->
-                views.apply(event.named(site.reactor().view().placement().settings()));
+        this.views =
+                event -> event.view(views, site.reactor().view().placement().settings());
         stopMeasuring = site.scheduler()
                 .meters()
                 .watch(readings -> deliveries

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -61,7 +62,7 @@ final class FailureCourier implements Matching.OtherShards {
 
     /** Tells the shards of their ids of the failures that are booked here. A new leader may repeat the last ones. */
     void tick() {
-        if (reactor.loop().nowMs() < dueMs) {
+        if (!state.books().level().atLeast(FeatureLevel.V0_4) || reactor.loop().nowMs() < dueMs) {
             return;
         }
         if (untold.isEmpty()) {

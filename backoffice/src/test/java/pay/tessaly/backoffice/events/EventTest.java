@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.Stored;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** What the id of a late fact's event is made from. */
 class EventTest {
@@ -18,9 +21,14 @@ class EventTest {
     }
 
     @Test
-    @ExpectedToFail(value = "old-backup-renames-late-fact-events", withExceptions = AssertionError.class)
-    void alsoWithSeveralGateways() {
-        assertThat(nameOf("c", "one,two")).isEqualTo("!late:op");
+    void aRestoredClusterWithSeveralGatewaysGivesThatAsThePreviousId() {
+        JsonNode restored = shown("c", Map.of("gateways", "one,two", Placement.NAME_SETTING, "shop"));
+
+        assertThat(restored.path("previous_id"))
+                .isEqualTo(shown("c", Map.of("gateways", "one")).path("id"));
+        assertThat(restored.path("id"))
+                .isEqualTo(shown("c", Map.of("gateways", "one,two")).path("id"));
+        assertThat(shown("c", Map.of("gateways", "one,two")).has("previous_id")).isFalse();
     }
 
     @Test
@@ -29,10 +37,17 @@ class EventTest {
     }
 
     private static String nameOf(String checkout, String gateways) {
+        return view(checkout, Map.of("gateways", gateways)).subject();
+    }
+
+    private static JsonNode shown(String checkout, Map<String, String> settings) {
+        return new JsonMapper().readTree(Json.object(view(checkout, settings)::write));
+    }
+
+    private static Event.View view(String checkout, Map<String, String> settings) {
         var booked = new Booked(new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"), checkout, "s");
         byte[] fact = new LateFact(1, 0, 1, booked, 0, "", false).toBytes();
         return new Event(Stored.LATE_FACT, "!late@" + checkout + ":op", fact)
-                .named(Map.of("gateways", gateways))
-                .key();
+                .view(event -> new Event.View("chargeback.booked", event.key(), 1, _ -> {}), settings);
     }
 }

@@ -104,7 +104,19 @@ record Refunds(
                                 part -> part.made != null && !part.made.seller().equals(part.seller))
                 || (level.atLeast(FeatureLevel.V0_4)
                         && parts.stream().anyMatch(part -> part.made != null)
-                        && parts.stream().anyMatch(part -> left(part, checkout, level) > 0));
+                        && parts.stream().anyMatch(part -> left(part, checkout, level) > cameBack(part, level)));
+    }
+
+    /** A part that was declined, or failed late, has made its amount refundable again, though its full refund did take it. */
+    private long cameBack(Part part, FeatureLevel level) {
+        Refund made = part.made;
+        if (made == null || !level.atLeast(FeatureLevel.V0_5)) {
+            return 0;
+        }
+        long amount = made.split().amount();
+        boolean hasFailed = made.step().isDeclined()
+                || declines.contains(Saga.ownerOf(part.key), made.step().operation(), made.currency(), amount);
+        return hasFailed ? amount : 0;
     }
 
     private long left(Part part, Checkout checkout, FeatureLevel level) {

@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -93,7 +92,6 @@ class ResentFullRefundTest {
     }
 
     @Test
-    @ExpectedToFail(value = "resent-full-refund-with-failed-part-is-refused", withExceptions = AssertionError.class)
     void oneWhosePartFailedLateComesBackToo() {
         shop.backUp();
         shop.sell("c", "a", "b");
@@ -103,7 +101,27 @@ class ResentFullRefundTest {
         shop.order("c", "", "a", "b");
         shop.steps.await("can_resume");
 
-        assertThat(refundAll().text("code")).isNotEqualTo("id_reused");
+        assertThat(refundAll().number("amount")).isEqualTo(2000);
+        assertThat(shop.call("GET", PATH, "").status()).isEqualTo(200);
+        finish();
+        assertThat(refundAll().number("amount")).isEqualTo(2000);
+        assertThat(refunded()).hasSize(2);
+    }
+
+    @Test
+    void andOneWhoseDeclinedPartIsBookedFirst() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"decline_refund\": 1}"));
+        refundAll();
+        shop.restoreAndPromote();
+        String part = "{\"seller\": \"a\", \"amount\": 1000}";
+        assertThat(shop.call("PUT", "/v1/checkouts/c/refunds/f.all-1?wait=5", part)
+                        .text("status"))
+                .isEqualTo("failed");
+
+        assertThat(refundAll().text("status")).isEqualTo("failed");
+        assertThat(refunded()).isEmpty();
     }
 
     private Reply refundAll() {
