@@ -7,7 +7,6 @@ import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Progress;
@@ -25,7 +24,7 @@ public final class RunReports {
 
     private static void preview(Exchange exchange) {
         Terms terms = new Terms(Valid.currency("currency", exchange.target().parameter("currency")), minimum(exchange));
-        exchange.requireLevel(FeatureLevel.V0_3);
+
         List<Progress> steps = new ArrayList<>();
         Fanout.forEach(
                 exchange.placement().shards(ShardKinds.LEDGER),

@@ -9,7 +9,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.finance.Finance;
@@ -36,9 +35,6 @@ public final class TaxRoutes {
         String currency = body.currency("currency");
         long amount = body.amount("amount");
         RecoveryStage stage = RecoveryStage.of(exchange.placement());
-        if (stage != RecoveryStage.LIVE) {
-            exchange.requireLevel(FeatureLevel.V0_4);
-        }
         new TaxWithdrawal(exchange, currency, reading -> {
                     // Only finance knows what the lost cluster remitted. Until the resume its word counts, and until
                     // the finish

@@ -13,7 +13,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.backoffice.reconcile.ShardStatus;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
@@ -67,10 +66,6 @@ public final class StatusRoute {
                     Json.MAPPER.readTree(Json.object(json -> show(shards, accounts, atRest, positions, json)));
             exchange.respond(new Response(200, Headers.JSON, Json.MAPPER.writeValueAsBytes(Assessment.addTo(status))));
         };
-        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3)) {
-            respond.run();
-            return;
-        }
         List<Shard> readers = exchange.placement().shards(ShardKinds.LEDGER).stream()
                 .limit(shards.getFirst().feeds().size())
                 .toList();

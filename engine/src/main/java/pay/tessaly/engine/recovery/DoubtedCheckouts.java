@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -86,12 +85,10 @@ final class DoubtedCheckouts {
         }
     }
 
-    /** It follows the entry that raises the shard's level, and comes before any late fact. */
+    /** It comes before any late fact. */
     private void begin() {
         Placement placement = reactor.view().placement();
-        if (!proposedBegin
-                && placement.featureLevel().atLeast(FeatureLevel.V0_4)
-                && !shard.ownership().isFilling()) {
+        if (!proposedBegin && !shard.ownership().isFilling()) {
             proposedBegin = true;
             leader.propose(new RestorationCommand.Begin(placement.clusterId()));
         }

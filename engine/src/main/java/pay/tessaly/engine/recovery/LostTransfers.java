@@ -2,7 +2,6 @@ package pay.tessaly.engine.recovery;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateway;
@@ -66,13 +65,9 @@ final class LostTransfers {
         references = new References(reactor.view().placement().clusterName());
     }
 
-    /** Whether the lost cluster may have used this id, and the shard can book that. A run may be made again at any time. */
+    /** Whether the lost cluster may have used this id. A run may be made again at any time. */
     boolean mayBeForgotten(OperationRef ref) {
-        return (stage() != RecoveryStage.LIVE || isOfRun(ref)) && canBook();
-    }
-
-    private boolean canBook() {
-        return sagas.level().atLeast(FeatureLevel.V0_4);
+        return stage() != RecoveryStage.LIVE || isOfRun(ref);
     }
 
     /** Once the feed is judged, an unknown payout is booked in one step with its returns. A known one's may still be on their way. */
@@ -95,7 +90,7 @@ final class LostTransfers {
 
     /** Searches once for each row that the books lack. */
     void tick() {
-        if (stage() != RecoveryStage.REPLAYING || !canBook()) {
+        if (stage() != RecoveryStage.REPLAYING) {
             return;
         }
         List<Break> page = feed.breaks().list(readUpTo, true, LostRows.BREAKS_A_TURN);

@@ -105,7 +105,7 @@ class ResentFullRefundTest {
         assertThat(shop.call("GET", PATH, "").status()).isEqualTo(200);
         finish();
         assertThat(refundAll().number("amount")).isEqualTo(2000);
-        assertThat(refunded()).hasSize(2);
+        assertThat(refunded()).containsExactly(1000L);
     }
 
     @Test
@@ -115,7 +115,7 @@ class ResentFullRefundTest {
         shop.world.gateway().setWeather(Weather.parse("{\"decline_refund\": 1}"));
         refundAll();
         shop.restoreAndPromote();
-        String part = "{\"seller\": \"a\", \"amount\": 1000}";
+        String part = "{\"seller\": \"a\", \"amount\": 1000, \"refund_reason\": \"lost\"}";
         assertThat(shop.call("PUT", "/v1/checkouts/c/refunds/f.all-1?wait=5", part)
                         .text("status"))
                 .isEqualTo("failed");
