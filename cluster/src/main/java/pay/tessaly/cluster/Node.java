@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,6 +85,7 @@ public final class Node {
     private final Map<Integer, Integer> reactorOfShard = new ConcurrentHashMap<>();
 
     private Consumer<Message> messageObserver = _ -> {};
+    private UnaryOperator<StateMachine.Factory> wrapper = UnaryOperator.identity();
 
     /** Reads the node's data. Nothing runs until {@link #start}. */
     public Node(NodeConfig config, Host host, List<SplitPlanner.Kind> splittable, StateMachine.Factory stateMachines) {
@@ -120,7 +122,7 @@ public final class Node {
                         reactor,
                         splittable,
                         placement -> reactors.getFirst().loop().execute(() -> membership.offer(placement)))
-                : stateMachines.create(reactor, shard, history);
+                : wrapper.apply(stateMachines).create(reactor, shard, history);
         Archiver archiver = new Archiver(host, reactors.getFirst());
         archive = new ArchiveControl(config, host, reactors.getFirst(), archiver, scatterGather);
         shared = new Replicas.Shared(
@@ -278,6 +280,11 @@ public final class Node {
     /** The observer sees each message on its reactor, just before it is delivered. It must be set before {@link #start}. */
     public void observeMessages(Consumer<Message> observer) {
         messageObserver = observer;
+    }
+
+    /** Lets a test watch the shards' state machines. It must be set before {@link #start}. */
+    public void wrapStateMachines(UnaryOperator<StateMachine.Factory> watcher) {
+        wrapper = watcher;
     }
 
     private void deliver(Reactor reactor, String from, Message message) {

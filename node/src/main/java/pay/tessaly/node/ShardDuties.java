@@ -24,7 +24,7 @@ import pay.tessaly.engine.legacy.InheritedOutbox;
 import pay.tessaly.engine.part.Duties;
 import pay.tessaly.engine.part.OldWork;
 import pay.tessaly.engine.part.Stint;
-import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitDuty;
 import pay.tessaly.engine.split.SplitState;
@@ -112,7 +112,7 @@ record ShardDuties(
 
     private record BackOffice(RunDriver runs, Verifier verifier) implements LedgerDuties {
         @Override
-        public Reply verify(Query.Verify asked) {
+        public Reply verify(Instruction.Verify asked) {
             return verifier.ask(asked.id(), asked.earlier());
         }
 

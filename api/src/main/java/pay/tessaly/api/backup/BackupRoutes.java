@@ -20,7 +20,7 @@ import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.backup.BarrierQuery;
 import pay.tessaly.engine.backup.Manifest;
 import pay.tessaly.engine.metrics.LastBackup;
-import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 
 /** The calls that {@code tpay backup} makes. Each answers with binary {@code data}, in base64. */
@@ -49,7 +49,7 @@ public final class BackupRoutes {
         Manifest manifest = new Manifest(exchange.reactor().loop().wallMs(), placement, new ArrayList<>());
         exchange.readAll(
                 ShardKinds.CHECKOUT,
-                new Query.Cut(new BarrierQuery(
+                new Instruction.Cut(new BarrierQuery(
                         BarrierQuery.Step.HOLD, 0, placement.workingShards().size())),
                 holds -> {
                     Runnable done = () -> {
@@ -76,7 +76,7 @@ public final class BackupRoutes {
         int expected = manifest.parts().size() + shards.size();
         for (Shard shard : shards) {
             long id = ids.applyAsLong(shard);
-            exchange.read(shard, new Query.Cut(new BarrierQuery(BarrierQuery.Step.TAKE, id, 0)), answer -> {
+            exchange.read(shard, new Instruction.Cut(new BarrierQuery(BarrierQuery.Step.TAKE, id, 0)), answer -> {
                 manifest.parts().add(new Manifest.Part(shard.id(), id, BackupBarrier.Taken.read(answer)));
                 if (manifest.parts().size() == expected) {
                     then.run();
@@ -101,7 +101,7 @@ public final class BackupRoutes {
                 BarrierQuery.Step.READ,
                 number(exchange, "cut"),
                 exchange.target().whole("from", 0, 999_999_999, 0));
-        exchange.read(shard(exchange), new Query.Cut(query), piece -> answer(exchange, piece.rest()));
+        exchange.read(shard(exchange), new Instruction.Cut(query), piece -> answer(exchange, piece.rest()));
     }
 
     /** A history is the same on every replica, so any that has got far enough will do. */

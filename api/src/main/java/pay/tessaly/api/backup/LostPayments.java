@@ -15,6 +15,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -62,7 +63,9 @@ final class LostPayments {
 
     private void bookAfter(int number, Shard shard, Runnable done) {
         exchange.read(
-                shard, shards.checked(new Query.OfRecovery(new RecoveryQuery.ListLosses(number, PAGE))), answer -> {
+                shard,
+                shards.checked(new Instruction.OfRecovery(new RecoveryQuery.ListLosses(number, PAGE))),
+                answer -> {
                     List<Break> page = answer.list(Break::read);
                     Fanout.forEach(
                             page,
@@ -194,7 +197,7 @@ final class LostPayments {
     private void bookLateFact(Break found, Movement row, OperationRef parent, Runnable done) {
         Shard shard = shardOf(parent);
         String owner = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4) ? parent.owner() : "";
-        var query = new Query.OfRecovery(new RecoveryQuery.FindLateFact(row.id(), owner));
+        var query = new Instruction.OfRecovery(new RecoveryQuery.FindLateFact(row.id(), owner));
         exchange.write(
                 shard,
                 PartTag.RECONCILIATION.address(new ReconcileCommand.TakeBack(row, parent)),

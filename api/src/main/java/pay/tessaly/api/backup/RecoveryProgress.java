@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.reconcile.Standing;
-import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
@@ -26,7 +26,7 @@ record RecoveryProgress(List<RecoveryStatus> shards, Standing standing, boolean 
         boolean isOutwaited = RecoveryStage.isOutwaited(exchange.placement());
         new AllShards(exchange)
                 .readEach(
-                        new Query.OfRecovery(new RecoveryQuery.Status(afterKey)),
+                        new Instruction.OfRecovery(new RecoveryQuery.Status(afterKey)),
                         answers -> Standing.read(
                                 exchange,
                                 standing -> then.accept(new RecoveryProgress(

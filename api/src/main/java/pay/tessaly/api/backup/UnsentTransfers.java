@@ -9,7 +9,7 @@ import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.recovery.RecoveryQuery;
 
 /**
@@ -46,7 +46,7 @@ record UnsentTransfers(Set<String> waiting, Set<String> failed) {
     }
 
     private static void ask(Exchange exchange, List<String> keys, boolean fails, Consumer<UnsentTransfers> then) {
-        var query = new Query.OfRecovery(new RecoveryQuery.FindUnsent(keys, fails));
+        var query = new Instruction.OfRecovery(new RecoveryQuery.FindUnsent(keys, fails));
         new AllShards(exchange).readEach(query, answers -> {
             var found = new UnsentTransfers(new HashSet<>(), new HashSet<>());
             for (Decoder answer : answers) {

@@ -13,7 +13,7 @@ import pay.tessaly.engine.gateway.ManualSettlement.Report;
 import pay.tessaly.engine.gateway.ManualSettlement.Status;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
-import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -44,7 +44,7 @@ final class SettleRoute {
                 .router()
                 .read(
                         shard,
-                        new Query.Settle(asked),
+                        new Instruction.Settle(asked),
                         HOLD_MS,
                         answer -> exchange.run(() -> show(exchange, asked, Report.read(Exchange.open(answer)))));
     }

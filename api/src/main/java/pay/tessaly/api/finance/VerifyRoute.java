@@ -13,7 +13,7 @@ import pay.tessaly.backoffice.verify.Findings;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Head;
-import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 import tools.jackson.core.JsonGenerator;
 
@@ -30,7 +30,7 @@ public final class VerifyRoute {
         Head[] earlier = earlierHeads(exchange, shards.size());
         Map<Integer, Findings> byShard = new TreeMap<>();
         for (Shard shard : shards) {
-            exchange.read(shard, new Query.Verify(id, earlier[shard.index()]), answer -> {
+            exchange.read(shard, new Instruction.Verify(id, earlier[shard.index()]), answer -> {
                 byShard.put(shard.index(), Findings.read(answer));
                 if (byShard.size() == shards.size()) {
                     boolean over = byShard.values().stream().allMatch(Findings::isOver);

@@ -10,12 +10,11 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
-import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.money.saga.Outcome;
 import tools.jackson.core.JacksonException;
 
 /** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. */
@@ -46,21 +45,11 @@ public record CallbackRoute(CallbackSecrets secrets) {
         } else if (operation.gatewayResult() instanceof GatewayResult.Decided decided) {
             exchange.write(
                     exchange.placement().owner(ShardKinds.of(ref), ref.owner()),
-                    settling(decided.toOutcome(ref), operation),
+                    new Callback(decided.toOutcome(ref), operation.fingerprint()),
                     _ -> bookLateFact.run());
         } else {
             exchange.respond(TAKEN);
         }
-    }
-
-    /** The leader compares the operation with its call.  */
-    private static Command settling(Outcome outcome, GatewayOperation operation) {
-        Command settle = Command.settle(outcome);
-        long fingerprint = operation.fingerprint();
-        return out -> {
-            settle.write(out);
-            out.number(fingerprint);
-        };
     }
 
     private static <T> T parse(Supplier<T> reader) {

@@ -11,12 +11,14 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.checkout.Checkout;
@@ -147,9 +149,9 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
     }
 
     /** After the resume, searches for requests that are then refused would use up the gateway's rate limit. */
-    private static Query findOrAdmit(Exchange exchange, String key, @Nullable Order order) {
+    private static Encodable findOrAdmit(Exchange exchange, String key, @Nullable Order order) {
         return RecoveryStage.of(exchange.placement()) == RecoveryStage.SEARCHING
-                ? new Query.FindOrAdmit(key, order)
+                ? new Instruction.AdmitAhead(key, order)
                 : find(key);
     }
 
@@ -157,7 +159,8 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
         return new Query.Find(key, Query.Until.NOW, 0);
     }
 
-    private static void ifUnknown(Exchange exchange, Shard shard, Query find, Runnable ifKnown, Runnable ifUnknown) {
+    private static void ifUnknown(
+            Exchange exchange, Shard shard, Encodable find, Runnable ifKnown, Runnable ifUnknown) {
         if (RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE) {
             ifKnown.run();
             return;

@@ -14,6 +14,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -126,7 +127,7 @@ final class SagaCall<S extends Saga> {
     private void trace() {
         String traceId = exchange.traceId();
         if (traceId != null) {
-            exchange.reactor().router().read(shard.id(), new Query.Trace(key, traceId), 0, _ -> {});
+            exchange.reactor().router().read(shard.id(), new Instruction.Trace(key, traceId), 0, _ -> {});
         }
     }
 

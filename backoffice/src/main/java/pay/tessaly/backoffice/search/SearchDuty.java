@@ -2,12 +2,11 @@ package pay.tessaly.backoffice.search;
 
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.leader.ShardContext;
 import pay.tessaly.engine.part.Duty;
@@ -41,7 +40,7 @@ public final class SearchDuty implements Duty {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command, Encoder logged) {
+    public Decision admit(Decoder command) {
         throw new MalformedException("only a shard's own leader adds to its search index");
     }
 

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Change;
@@ -21,6 +20,7 @@ import pay.tessaly.cluster.plan.Health;
 import pay.tessaly.cluster.plan.Planner;
 import pay.tessaly.cluster.plan.SplitPlanner;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 
@@ -48,8 +48,11 @@ final class Supervisor implements LeaderRole {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command, Encoder logged) {
-        DirectoryCommand asked = DirectoryCommand.read(command);
+    public Decision admit(Decoder command) {
+        return Decision.commitUnless(refusal(DirectoryCommand.read(command)));
+    }
+
+    private @Nullable Answer refusal(DirectoryCommand asked) {
         if (!directory.placement().isFounded()) {
             return Answer.unavailable("the cluster is being founded");
         }

@@ -20,6 +20,7 @@ import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Oversized;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
@@ -42,7 +43,7 @@ final class ProposalBatcher implements Leader {
     /** A shard with fewer commands and reads than this in a second is no burden even to a cold node. */
     private static final int BUSY_CALLS_PER_S = 500;
 
-    private static final int MAX_UNSCREENED = 128;
+    private static final int MAX_UNDECIDED = 128;
 
     /** After a renewal that was late or lost. It isn't the disks that are slow then, and more messages would only add load. */
     private static final long RENEWAL_PAUSE_MS = 5000;
@@ -65,7 +66,7 @@ final class ProposalBatcher implements Leader {
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private final ArrayDeque<Round> committing = new ArrayDeque<>();
     private final ArrayDeque<Round> confirming = new ArrayDeque<>();
-    private final ArrayDeque<Write> unscreened = new ArrayDeque<>();
+    private final ArrayDeque<Write> undecided = new ArrayDeque<>();
     private final Encoder logged = new Encoder();
     private final Encoder proposed = new Encoder();
     private List<Read> reads = new ArrayList<>();
@@ -112,40 +113,41 @@ final class ProposalBatcher implements Leader {
     }
 
     /**
-     * A write can't leave before the next round, so it is screened only then, with all the others. That is no different
+     * A write can't leave before the next round, so it is decided on only then, with all the others. That is no different
      * from its arriving later, and one search of the index after another costs far less than each with cold caches.
      */
     void write(Decoder command, Consumer<Answer> reply) {
-        unscreened.add(new Write(command, gate.forWrite(reply), loop.nowMs()));
-        if (unscreened.size() >= MAX_UNSCREENED) {
-            screenAll();
+        undecided.add(new Write(command, gate.forWrite(reply), loop.nowMs()));
+        if (undecided.size() >= MAX_UNDECIDED) {
+            decideAll();
         }
         sendSoon();
     }
 
-    private void screenAll() {
-        while (!ended && !unscreened.isEmpty()) {
+    private void decideAll() {
+        while (!ended && !undecided.isEmpty()) {
             try {
-                screen(unscreened.remove());
+                decide(undecided.remove());
             } catch (MalformedException wrong) {
                 Malformed.dropped("a command", wrong);
             }
         }
     }
 
-    private void screen(Write write) {
-        write.command.fork().copyRest(logged.clear());
-        Answer early = batches.size() >= MAX_QUEUED_BATCHES
+    private void decide(Write write) {
+        Answer refusal = batches.size() >= MAX_QUEUED_BATCHES
                 ? Answer.overloaded("the shard's queue of writes is full")
                 : gate.refusal();
-        if (early == null) {
-            early = leaderRole.screen(write.command, logged);
+        switch (refusal == null ? leaderRole.admit(write.command.fork()) : new Decision.AnswerNow(refusal)) {
+            case Decision.CommitAsSent _ -> commit(write.command::copyRest, write);
+            case Decision.CommitInstead instead -> commit(instead.command(), write);
+            case Decision.AnswerNow now -> write.reply.accept(now.answer());
         }
-        if (early == null) {
-            enqueue(logged, write.reply, write.arrivedMs);
-        } else {
-            write.reply.accept(early);
-        }
+    }
+
+    private void commit(Encodable command, Write write) {
+        command.write(logged.clear());
+        enqueue(logged, write.reply, write.arrivedMs);
     }
 
     void read(Decoder query, Consumer<Answer> reply) {
@@ -201,7 +203,7 @@ final class ProposalBatcher implements Leader {
     }
 
     private void send() {
-        guard.execute(this::screenAll);
+        guard.execute(this::decideAll);
         sendDue = false;
         if (ended) {
             return;
@@ -320,7 +322,7 @@ final class ProposalBatcher implements Leader {
 
     void tick() {
         // While a round is stuck, refusals must still go out.
-        screenAll();
+        decideAll();
         if (loop.nowMs() - countedSinceMs >= 1000) {
             busy = calls >= BUSY_CALLS_PER_S;
             calls = 0;
@@ -372,7 +374,7 @@ final class ProposalBatcher implements Leader {
         }
         confirming.forEach(round -> reads.addAll(round.reads));
         batches.forEach(batch -> batch.answerAll(elsewhere));
-        unscreened.forEach(write -> write.reply.accept(elsewhere));
+        undecided.forEach(write -> write.reply.accept(elsewhere));
         reads.forEach(read -> read.reply.accept(elsewhere));
     }
 

@@ -2,7 +2,7 @@ package pay.tessaly.engine.leader;
 
 import java.util.function.IntUnaryOperator;
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.money.saga.Reply;
 
 /** The back office's work that a ledger shard's leader carries: payout runs and verification. */
@@ -13,7 +13,7 @@ public interface LedgerDuties {
         LedgerDuties start(Leader leader, IntUnaryOperator takeSpare);
     }
 
-    Reply verify(Query.Verify asked);
+    Reply verify(Instruction.Verify asked);
 
     void tick();
 

@@ -3,11 +3,13 @@ package pay.tessaly.engine.leader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.query.InspectionQuery;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.JournalPage;
 import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.Query;
@@ -21,7 +23,6 @@ import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
-import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.money.statement.Span;
 
@@ -30,6 +31,7 @@ public final class LedgerLeader extends SagaLeader {
     private final Ledger ledger;
     private final LedgerDuties duties;
     private final TimedReleases releases;
+    private final LedgerScreen screen;
     private final Runnable stopMeasuring;
 
     public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {
@@ -37,6 +39,7 @@ public final class LedgerLeader extends SagaLeader {
         this.ledger = ledger;
         duties = backOffice.start(leader, this::takeSpareForRun);
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
+        screen = new LedgerScreen(context, ledger, recovery, releases);
         stopMeasuring = context.scheduler().meters().watch(releases::measure);
         if (recovery != null) {
             recovery.searchForRuns(ledger, this::askHome);
@@ -57,14 +60,14 @@ public final class LedgerLeader extends SagaLeader {
 
     /** The resume goes by a recovery's status, and mustn't overtake a run that has just been started again. */
     @Override
-    void read(Query query, Consumer<Answer> reply) {
-        if (recovery == null || !(query instanceof Query.OfRecovery(RecoveryQuery.Status _))) {
-            super.read(query, reply);
+    void follow(Instruction instruction, Consumer<Answer> reply) {
+        if (recovery == null || !(instruction instanceof Instruction.OfRecovery(RecoveryQuery.Status _))) {
+            super.follow(instruction, reply);
             return;
         }
         recovery.learnOfRuns(knowsAll -> {
             if (knowsAll && !hasEnded()) {
-                super.read(query, reply);
+                super.follow(instruction, reply);
             } else {
                 reply.accept(Answer.unavailable("a ledger shard has yet to learn of the payout runs"));
             }
@@ -90,33 +93,27 @@ public final class LedgerLeader extends SagaLeader {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder in, Encoder logged) {
+    public Decision admit(Decoder in) {
         LedgerCommand command = LedgerCommand.read(in);
-        if (command instanceof LedgerCommand.Settle(Outcome outcome) && in.remaining() > 0) {
-            return calledBack(outcome, in);
+        if (command instanceof LedgerCommand.Settle(Outcome outcome) && Callback.isNext(in)) {
+            return take(Callback.read(outcome, in));
         }
-        Answer tooNew = refusalByLevel(command);
-        return tooNew != null ? tooNew : screen(command);
+        Answer refusal = screen.refusal(command);
+        return Decision.commitUnless(refusal != null ? refusal : admitPayout(command));
     }
 
-    private @Nullable Answer screen(LedgerCommand command) {
+    private @Nullable Answer admitPayout(LedgerCommand command) {
         return switch (command) {
-            case LedgerCommand.PayOut payOut -> {
-                Answer inDoubt = recovery == null ? null : recovery.refusal(payOut);
-                yield inDoubt != null ? inDoubt : refusal(Saga.key(payOut.seller(), payOut.id()));
-            }
-            case LedgerCommand.BookPayOut(LedgerCommand.PayOut payOut, String _) ->
-                recovery == null ? null : recovery.refusal(payOut);
-            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) -> {
-                String key = Saga.key(payOut.seller(), payOut.id());
-                yield isReplaying() || ledger.hasForgotten(key) ? null : refusal(key);
-            }
-            case LedgerCommand.Release _ ->
-                releases.isStandingBy()
-                        ? Answer.unavailable("the cluster was restored, and waits for `tpay promote`")
-                        : null;
+            case LedgerCommand.PayOut payOut -> admitTransfer(LedgerScreen.keyOf(payOut));
+            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
+                screen.sendsNothing(payOut) ? null : admitTransfer(LedgerScreen.keyOf(payOut));
             default -> null;
         };
+    }
+
+    @Override
+    Reply verify(Instruction.Verify asked) {
+        return duties.verify(asked);
     }
 
     @Override
@@ -125,7 +122,6 @@ public final class LedgerLeader extends SagaLeader {
         return switch (query) {
             case Query.SellerTotals(String seller, String currency) -> Reply.of(journal.sellerTotals(seller, currency));
             case Query.OfFinance asked -> ledger.finance().answer(asked.query());
-            case Query.Verify asked -> duties.verify(asked);
             case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(context.history(), position, limit);
@@ -140,16 +136,7 @@ public final class LedgerLeader extends SagaLeader {
                         asked,
                         ledger.openPayouts().stream().map(each -> OpenTransfer.of(each, dispatcher)),
                         context.reactor().loop().wallMs());
-            case Query.Find _,
-                    Query.AwaitLeg _,
-                    Query.Inspect _,
-                    Query.Trace _,
-                    Query.Cut _,
-                    Query.Brief _,
-                    Query.Refused _,
-                    Query.FindOrAdmit _,
-                    Query.OfRecovery _,
-                    Query.Settle _ -> Verdict.NOT_FOUND;
+            case Query.Find _, Query.AwaitLeg _, Query.Inspect _ -> Verdict.NOT_FOUND;
         };
     }
 }

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.ShardAdmission;
@@ -12,20 +13,17 @@ import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.ManualSettlement;
-import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.StepMeters;
 import pay.tessaly.engine.part.SagaDuty;
-import pay.tessaly.engine.part.ShardLeader;
+import pay.tessaly.engine.query.Callback;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.Recovery;
-import pay.tessaly.engine.shard.Intake;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Order;
-import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
@@ -33,6 +31,8 @@ import pay.tessaly.money.saga.Verdict;
 
 /** What the leaders of both kinds of shard do: call the gateway, answer for sagas, and refuse what they can't finish. */
 public abstract class SagaLeader implements SagaDuty, BackupHold {
+    static final Answer OK = Answer.ok(Verdict.OK::writeReply);
+
     final ShardContext context;
     final Leader leader;
     final BackupBarrier barrier;
@@ -73,17 +73,10 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(inherit));
     }
 
-    /** The answer to a command that is newer than the shard, or null. */
-    @Nullable
-    Answer refusalByLevel(Command command) {
-        return sagas.level().atLeast(command.since()) ? null : ShardLeader.tooNew(command.since());
-    }
-
-    /** A callback's outcome is followed by its operation's fingerprint. Only what the dispatcher makes of it is logged. */
-    Answer calledBack(Outcome outcome, Decoder fingerprint) {
-        dispatcher.calledBack(outcome, fingerprint.number());
-        dispatcher.noticeHold(outcome);
-        return Answer.ok(Verdict.OK::writeReply);
+    Decision take(Callback callback) {
+        dispatcher.calledBack(callback.outcome(), callback.fingerprint());
+        dispatcher.noticeHold(callback.outcome());
+        return new Decision.AnswerNow(OK);
     }
 
     /** Answers the queries that only this kind of shard knows. */
@@ -103,43 +96,36 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         return null;
     }
 
-    /** The answer to a refund or payout that can't start now, or null. A repeat always gets through. */
+    /** Takes room for a refund or payout, or gives the refusal. A repeat needs none, and nor does one that was admitted ahead. */
     @Nullable
-    Answer refusal(String key) {
-        if (sagas.find(key) != null) {
-            return null;
-        }
-        Answer paused = refusalIfPaused(key);
-        return paused != null || admission.redeem(key) ? paused : admitTransfer(key);
+    Answer admitTransfer(String key) {
+        return sagas.find(key) != null || admission.redeem(key) ? null : admitNewTransfer(key);
     }
 
-    private @Nullable Answer admitTransfer(String key) {
+    private @Nullable Answer admitNewTransfer(String key) {
         return context.shard().kind().equals(ShardKinds.CHECKOUT)
                 ? admission.refunds(Saga.ownerOf(key), 1)
                 : admission.payout(Saga.ownerOf(key));
     }
 
-    /** Only the verdict is given. */
-    private Answer findOrAdmit(String key, @Nullable Order order) {
+    private Answer admitAhead(String key, @Nullable Order order) {
         if (sagas.find(key) != null) {
-            return Answer.ok(Verdict.OK::writeReply);
+            return OK;
         }
         Answer refusal =
-                admission.ahead(key, () -> order == null ? admitTransfer(key) : admission.checkout(key, order));
+                admission.ahead(key, () -> order == null ? admitNewTransfer(key) : admission.checkout(key, order));
         return refusal != null ? refusal : Answer.ok(Verdict.NOT_FOUND::writeReply);
-    }
-
-    @Nullable
-    Answer refusalIfPaused(String key) {
-        Intake kind = Intake.of(context.shard(), key);
-        return kind.isPaused(context.reactor().view().newest())
-                ? Answer.unavailable("new " + Json.name(kind) + " are paused")
-                : null;
     }
 
     @Override
     public void read(Decoder in, Consumer<Answer> reply) {
-        read(Query.read(in), reply);
+        int number = in.count();
+        Instruction instruction = Instruction.read(number, in);
+        if (instruction == null) {
+            read(Query.read(number, in), reply);
+        } else {
+            follow(instruction, reply);
+        }
     }
 
     void read(Query query, Consumer<Answer> reply) {
@@ -152,29 +138,43 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
             } else {
                 reply.accept(doubt);
             }
-        } else if (query instanceof Query.FindOrAdmit find) {
-            reply.accept(findOrAdmit(find.key(), find.order()));
         } else if (query instanceof Query.AwaitLeg leg) {
             watches.await(leg.checkout(), leg, leg.holdMs(), reply);
-        } else if (query instanceof Query.Cut cut) {
-            reply.accept(barrier.answer(cut.query()));
-            afterCut();
-        } else if (query instanceof Query.OfRecovery asked) {
-            reply.accept(asked.query().answer(recovery, sagas, context.history(), context.feed()));
-        } else if (query instanceof Query.Settle(ManualSettlement asked)) {
-            asked.carryOut(sagas, dispatcher, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
-        } else if (query instanceof Query.Brief(Briefing briefing)) {
-            dispatcher.briefings().take(briefing, recovery != null);
-            reply.accept(Answer.ok(Verdict.OK::writeReply));
-        } else if (query instanceof Query.Refused(Briefing.Refusal refusal)) {
-            dispatcher.briefings().take(refusal, recovery != null);
-            reply.accept(Answer.ok(Verdict.OK::writeReply));
-        } else if (query instanceof Query.Trace(String key, String traceId)) {
-            context.scheduler().meters().log().trace(key, traceId);
-            reply.accept(Answer.ok(Verdict.OK::writeReply));
         } else {
             reply.accept(Answer.ok(answer(query)::writeReply));
         }
+    }
+
+    void follow(Instruction instruction, Consumer<Answer> reply) {
+        switch (instruction) {
+            case Instruction.AdmitAhead ahead -> reply.accept(admitAhead(ahead.key(), ahead.order()));
+            case Instruction.Cut cut -> {
+                reply.accept(barrier.answer(cut.query()));
+                afterCut();
+            }
+            case Instruction.OfRecovery asked ->
+                reply.accept(asked.query().answer(recovery, sagas, context.history(), context.feed()));
+            case Instruction.Settle(ManualSettlement asked) ->
+                asked.carryOut(sagas, dispatcher, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
+            case Instruction.Brief(Briefing briefing) -> {
+                dispatcher.briefings().take(briefing, recovery != null);
+                reply.accept(OK);
+            }
+            case Instruction.Refused(Briefing.Refusal refusal) -> {
+                dispatcher.briefings().take(refusal, recovery != null);
+                reply.accept(OK);
+            }
+            case Instruction.Trace(String key, String traceId) -> {
+                context.scheduler().meters().log().trace(key, traceId);
+                reply.accept(OK);
+            }
+            case Instruction.Verify asked -> reply.accept(Answer.ok(verify(asked)::writeReply));
+        }
+    }
+
+    /** Only a ledger shard has a journal. */
+    Reply verify(Instruction.Verify asked) {
+        return Verdict.NOT_FOUND;
     }
 
     @Override
@@ -243,8 +243,8 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     public void end() {
         ended = true;
         dispatcher.end(
-                briefing -> tellSuccessor(new Query.Brief(briefing)),
-                refusal -> tellSuccessor(new Query.Refused(refusal)),
+                briefing -> tellSuccessor(new Instruction.Brief(briefing)),
+                refusal -> tellSuccessor(new Instruction.Refused(refusal)),
                 context.lastAnswers());
         if (recovery != null) {
             recovery.end();
@@ -252,13 +252,9 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         watches.end();
     }
 
-    private void tellSuccessor(Query query) {
+    private void tellSuccessor(Instruction news) {
         Reactor reactor = context.reactor();
-        reactor.loop().execute(() -> reactor.router().read(context.shard().id(), query, 0, _ -> {}));
-    }
-
-    boolean isReplaying() {
-        return recovery != null && recovery.isReplaying();
+        reactor.loop().execute(() -> reactor.router().read(context.shard().id(), news, 0, _ -> {}));
     }
 
     boolean hasEnded() {

@@ -4,9 +4,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.money.part.PartTag;
@@ -20,7 +20,7 @@ import pay.tessaly.money.saga.Effect;
  * <p>The duties run only at the floor or above, so only {@code apply} and the stored forms need to know of earlier levels.
  *
  * <p>A change of the shard's ids looks to them like an election. They end before its entry is proposed, and new ones start
- * when it is applied. So no command that was screened for the old ids is applied after the entry, no read is answered for
+ * when it is applied. So no command that was admitted for the old ids is applied after the entry, no read is answered for
  * them, and no gateway call is started for them. Callers wait for that one commit.
  */
 public final class ShardLeader implements LeaderRole {
@@ -107,12 +107,12 @@ public final class ShardLeader implements LeaderRole {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command, Encoder logged) {
+    public Decision admit(Decoder command) {
         PartTag tag = PartTag.take(command);
         if (duties == null || state.ownership().isFilling()) {
-            return notServing();
+            return new Decision.AnswerNow(notServing());
         }
-        return exists(tag) ? duties.of(tag).screen(command, logged) : tooNew(tag.since());
+        return exists(tag) ? duties.of(tag).admit(command) : new Decision.AnswerNow(tooNew(tag.since()));
     }
 
     @Override

@@ -2,23 +2,17 @@ package pay.tessaly.engine.query;
 
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.engine.backup.BarrierQuery;
-import pay.tessaly.engine.gateway.Briefing;
-import pay.tessaly.engine.gateway.ManualSettlement;
-import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.money.checkout.Checkout;
-import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.money.statement.Span;
 
-/** What can be read from a shard. Each answer starts with a {@link Verdict}. */
+/** What can be read of a shard's sagas. It changes nothing, unlike an {@link Instruction}. Each answer starts with a verdict. */
 public sealed interface Query extends Encodable {
     /** What a read of a saga waits for. */
     enum Until implements Predicate<Saga> {
@@ -46,13 +40,6 @@ public sealed interface Query extends Encodable {
 
     record Find(String key, Until until, long holdMs) implements Query {}
 
-    /**
-     * Finds a saga. If there is none, its work is refused now, or admitted for a write that follows shortly. Since V0_4.
-     *
-     * @param order null for a refund or payout
-     */
-    record FindOrAdmit(String key, @Nullable Order order) implements Query {}
-
     /** Gives a checkout once this seller's leg has ended, or the time is up. */
     record AwaitLeg(String checkout, String seller, long holdMs) implements Query, Predicate<Saga> {
         @Override
@@ -71,55 +58,25 @@ public sealed interface Query extends Encodable {
 
     record OfFinance(FinanceQuery query) implements Query {}
 
-    record Verify(String id, Head earlier) implements Query {}
-
     record JournalFrom(long position, int limit) implements Query {}
 
     /** Like {@link JournalFrom}, for the entries of a period. Position 0 stands for the period's start. */
     record JournalBetween(Span timesMs, long position, int limit) implements Query {}
 
-    /** Tells the leader which trace a saga belongs to, for its log. */
-    record Trace(String key, String traceId) implements Query {}
-
     record Inspect(InspectionQuery query) implements Query {}
-
-    record Settle(ManualSettlement asked) implements Query {}
-
-    /** From the shard's last leader. */
-    record Brief(Briefing briefing) implements Query {}
-
-    /** From an earlier leader of the call. */
-    record Refused(Briefing.Refusal refusal) implements Query {}
-
-    record Cut(BarrierQuery query) implements Query {}
-
-    record OfRecovery(RecoveryQuery query) implements Query {}
 
     @Override
     default void write(Encoder out) {
         switch (this) {
             case Find(String key, Until until, long holdMs) ->
                 out.number(0).text(key).choice(until).number(holdMs);
-            case FindOrAdmit(String key, Order order) -> {
-                out.number(43).text(key).flag(order != null);
-                if (order != null) {
-                    order.write(out);
-                }
-            }
             case AwaitLeg(String checkout, String seller, long holdMs) ->
                 out.number(80).text(checkout).text(seller).number(holdMs);
             case SellerTotals(String seller, String currency) ->
                 out.number(1).text(seller).text(currency);
             case OfFinance(FinanceQuery query) -> query.write(out.number(21));
-            case Verify(String id, Head earlier) -> earlier.write(out.number(22).text(id));
             case OfLedger(LedgerQuery query) -> query.write(out.number(20));
-            case Trace(String key, String traceId) -> out.number(40).text(key).text(traceId);
             case Inspect(InspectionQuery query) -> query.write(out.number(50));
-            case Brief(Briefing briefing) -> briefing.write(out.number(52));
-            case Refused(Briefing.Refusal refusal) -> refusal.write(out.number(53));
-            case Cut(BarrierQuery query) -> query.write(out.number(41));
-            case OfRecovery(RecoveryQuery query) -> query.write(out.number(42));
-            case Settle(ManualSettlement asked) -> asked.write(out.number(51));
             case JournalBetween(Span timesMs, long position, int limit) -> {
                 timesMs.write(out.number(30));
                 out.number(position).number(limit);
@@ -130,26 +87,18 @@ public sealed interface Query extends Encodable {
         }
     }
 
-    static Query read(Decoder in) {
-        int tag = in.count();
+    /** Reads what follows this number. */
+    static Query read(int tag, Decoder in) {
         return switch (tag) {
             case 0 -> new Find(in.text(), in.choice(Until.ALL), in.number());
-            case 43 -> new FindOrAdmit(in.text(), in.flag() ? Order.read(in) : null);
             case 80 -> new AwaitLeg(in.text(), in.text(), in.number());
             case 1 -> new SellerTotals(in.text(), in.text());
             case 21 -> new OfFinance(FinanceQuery.read(in));
-            case 22 -> new Verify(in.text(), Head.read(in));
             case 20 -> new OfLedger(LedgerQuery.read(in));
             case 2 -> new ShardTotals();
             case 3 -> new JournalFrom(in.number(), in.count());
             case 30 -> new JournalBetween(Span.read(in), in.number(), in.count());
-            case 40 -> new Trace(in.text(), in.text());
             case 50 -> new Inspect(InspectionQuery.read(in));
-            case 52 -> new Brief(Briefing.read(in));
-            case 53 -> new Refused(Briefing.Refusal.read(in));
-            case 41 -> new Cut(BarrierQuery.read(in));
-            case 42 -> new OfRecovery(RecoveryQuery.read(in));
-            case 51 -> new Settle(ManualSettlement.read(in));
             default -> throw MalformedException.unknown("query", tag);
         };
     }

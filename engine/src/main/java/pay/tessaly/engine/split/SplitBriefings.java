@@ -4,7 +4,7 @@ import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.part.Stint;
-import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.money.saga.Ownership;
 
 /** What a leader knew of its calls before a split goes to the leaders of both sides. */
@@ -18,7 +18,7 @@ public record SplitBriefings(Router router, Leader leader, Ownership ownership) 
     public void passOn(Briefing briefing) {
         if (briefing.lastEntry() < Stint.PARENTS_LAST_ENTRY && briefing.lastEntry() + 1 == leader.firstEntry()) {
             var forChild = new Briefing(Stint.PARENTS_LAST_ENTRY, briefing.notes());
-            router.read(ownership.lastHeir(), new Query.Brief(forChild), 0, _ -> {});
+            router.read(ownership.lastHeir(), new Instruction.Brief(forChild), 0, _ -> {});
         }
     }
 }

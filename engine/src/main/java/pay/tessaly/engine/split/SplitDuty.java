@@ -3,12 +3,12 @@ package pay.tessaly.engine.split;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.part.Stint;
@@ -32,16 +32,17 @@ public final class SplitDuty implements Duty {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command, Encoder logged) {
-        return switch (SplitCommand.read(command)) {
-            case SplitCommand.Copy _ -> throw new MalformedException("only a child's own leader fills it");
-            case SplitCommand.Give(int child, HashSlice slice) -> screenGive(child, slice);
-            case SplitCommand.Taken(int child, long _) -> child == ownership.lastHeir() ? null : DONE;
-        };
+    public Decision admit(Decoder command) {
+        return Decision.commitUnless(
+                switch (SplitCommand.read(command)) {
+                    case SplitCommand.Copy _ -> throw new MalformedException("only a child's own leader fills it");
+                    case SplitCommand.Give(int child, HashSlice slice) -> admitGive(child, slice);
+                    case SplitCommand.Taken(int child, long _) -> child == ownership.lastHeir() ? null : DONE;
+                });
     }
 
     /** An outbox shares one stream at most, so a child first sees its parent's entries posted. */
-    private @Nullable Answer screenGive(int child, HashSlice slice) {
+    private @Nullable Answer admitGive(int child, HashSlice slice) {
         if (ownership.heir(child) != null) {
             return DONE;
         }

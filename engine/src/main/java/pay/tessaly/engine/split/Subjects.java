@@ -2,6 +2,7 @@ package pay.tessaly.engine.split;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.query.InspectionQuery;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.checkout.CheckoutCommand;
 
@@ -35,23 +36,25 @@ public final class Subjects {
     public static @Nullable String of(Query query) {
         return switch (query) {
             case Query.Find find -> find.key();
-            case Query.FindOrAdmit find -> find.key();
-            case Query.Trace trace -> trace.key();
-            case Query.Settle settle -> settle.asked().ref().owner();
-            case Query.Refused refused -> refused.refusal().ref().owner();
             case Query.AwaitLeg leg -> leg.checkout();
             case Query.Inspect(InspectionQuery.FailedLate asked) -> asked.id();
             case Query.Inspect(InspectionQuery asked) -> asked instanceof InspectionQuery.One one ? one.id() : null;
-            case Query.Cut _,
-                    Query.Brief _,
-                    Query.OfRecovery _,
-                    Query.SellerTotals _,
+            case Query.SellerTotals _,
                     Query.ShardTotals _,
                     Query.OfLedger _,
                     Query.OfFinance _,
-                    Query.Verify _,
                     Query.JournalFrom _,
                     Query.JournalBetween _ -> null;
+        };
+    }
+
+    public static @Nullable String of(Instruction instruction) {
+        return switch (instruction) {
+            case Instruction.AdmitAhead ahead -> ahead.key();
+            case Instruction.Trace trace -> trace.key();
+            case Instruction.Settle settle -> settle.asked().ref().owner();
+            case Instruction.Refused refused -> refused.refusal().ref().owner();
+            case Instruction.Cut _, Instruction.Brief _, Instruction.OfRecovery _, Instruction.Verify _ -> null;
         };
     }
 }

@@ -91,12 +91,12 @@ public sealed interface CheckoutCommand extends Command {
         public void write(Encoder out) {
             order.write(origin.writeIfKnown(out.number(SUBMIT)).text(id));
             if (provedNew) {
-                markProvedNew(out);
+                out.flag(true);
             }
         }
 
-        public static void markProvedNew(Encoder submit) {
-            submit.flag(true);
+        public Submit asProvedNew() {
+            return new Submit(id, order, origin, true);
         }
     }
 

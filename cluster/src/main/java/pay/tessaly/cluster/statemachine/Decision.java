@@ -1,0 +1,22 @@
+package pay.tessaly.cluster.statemachine;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.route.Answer;
+
+/** What a leader does with a caller's command. */
+public sealed interface Decision {
+    Decision COMMIT = new CommitAsSent();
+
+    record CommitAsSent() implements Decision {}
+
+    /** Commits this in its place, as one that spares the other replicas working out what the leader knows. */
+    record CommitInstead(Encodable command) implements Decision {}
+
+    /** Commits nothing: it is refused, it is done already, or the leader will commit the same news later. */
+    record AnswerNow(Answer answer) implements Decision {}
+
+    static Decision commitUnless(@Nullable Answer answer) {
+        return answer == null ? COMMIT : new AnswerNow(answer);
+    }
+}

@@ -1,0 +1,113 @@
+package pay.tessaly.engine.leader;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.recovery.Recovery;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.FullRefund;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PerLeg;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
+
+/** The screen of a checkout shard. */
+final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
+    private final Orchestrator orchestrator;
+
+    CheckoutScreen(ShardContext context, Orchestrator orchestrator, @Nullable Recovery recovery) {
+        super(context, orchestrator, recovery);
+        this.orchestrator = orchestrator;
+    }
+
+    @Override
+    @Nullable
+    Answer refusalByRules(CheckoutCommand command) {
+        Answer waiting = recovery == null ? null : recovery.refusal(command);
+        if (waiting != null) {
+            return waiting;
+        }
+        return switch (command) {
+            case CheckoutCommand.Submit submit -> refusalIfPaused(submit.id());
+            case CheckoutCommand.AskRefund refund -> refusalOfRefund(refund);
+            case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
+                isReplaying() ? null : refusalIfPaused(keyOf(refund));
+            case CheckoutCommand.RefundAll asked -> refusalOfFullRefund(asked);
+            default -> null;
+        };
+    }
+
+    static String keyOf(CheckoutCommand.AskRefund refund) {
+        return Saga.key(refund.checkout(), refund.id());
+    }
+
+    /** A leg that is being captured can no longer be canceled, so its refund mustn't be saved as failed. */
+    private @Nullable Answer refusalOfRefund(CheckoutCommand.AskRefund asked) {
+        String key = keyOf(asked);
+        if (orchestrator.find(asked.checkout()) instanceof Checkout checkout
+                && isBeingCaptured(checkout, asked.seller())
+                && orchestrator.find(key) == null) {
+            return untilCaptured(checkout);
+        }
+        return refusalIfPaused(key);
+    }
+
+    /** A shopper's challenge may take an hour, which is too long to be told to try again at once. */
+    private static Answer untilCaptured(Checkout checkout) {
+        return checkout.steps().authorization().hasSucceeded()
+                ? Answer.unavailable("the gateway has yet to answer a leg's capture; send the refund again")
+                : Answer.ok(Verdict.NOT_COMPLETED::writeReply);
+    }
+
+    private static boolean isBeingCaptured(Checkout checkout, String seller) {
+        PerLeg legs = checkout.perLeg();
+        int leg = checkout.order().legOf(seller);
+        return legs != null && leg >= 0 && legs.state(leg) == PerLeg.State.CAPTURING;
+    }
+
+    /**
+     * Restored books may lack refunds that the gateway made, so they can't say what remains. Nor is that known while a leg is
+     * being captured. A repeat gets through.
+     */
+    private @Nullable Answer refusalOfFullRefund(CheckoutCommand.RefundAll asked) {
+        if (isKnown(asked)) {
+            return null;
+        }
+        if (!isLive()) {
+            return startsNoPart(asked)
+                    ? null
+                    : Answer.unavailable("the cluster was restored, and can't yet tell what remains; refund an amount");
+        }
+        if (orchestrator.find(asked.checkout()) instanceof Checkout checkout
+                && checkout.order().legs().stream()
+                        .map(Order.Leg::seller)
+                        .filter(seller ->
+                                asked.seller().isEmpty() || asked.seller().equals(seller))
+                        .anyMatch(seller -> isBeingCaptured(checkout, seller))) {
+            return untilCaptured(checkout);
+        }
+        return pauseOf(Saga.key(asked.checkout(), asked.id()));
+    }
+
+    /** For a full refund that isn't refused. */
+    boolean startsRefunds(CheckoutCommand.RefundAll asked) {
+        return !isKnown(asked) && isLive();
+    }
+
+    private boolean isKnown(CheckoutCommand.RefundAll asked) {
+        return orchestrator.show(FullRefund.key(asked.checkout(), asked.id())) != Verdict.NOT_FOUND;
+    }
+
+    private boolean isLive() {
+        return RecoveryStage.of(view.placement()) == RecoveryStage.LIVE;
+    }
+
+    /** One that has a part already is only put on record, or refused. */
+    private boolean startsNoPart(CheckoutCommand.RefundAll asked) {
+        return orchestrator.find(asked.checkout()) instanceof Checkout checkout
+                && FullRefund.partIds(asked, checkout.order()).values().stream()
+                        .anyMatch(id -> orchestrator.find(Saga.key(asked.checkout(), id)) != null);
+    }
+}

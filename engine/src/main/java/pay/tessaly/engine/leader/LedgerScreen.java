@@ -1,0 +1,49 @@
+package pay.tessaly.engine.leader;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.recovery.Recovery;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Saga;
+
+/** The screen of a ledger shard. */
+final class LedgerScreen extends SagaScreen<LedgerCommand> {
+    private final Ledger ledger;
+    private final TimedReleases releases;
+
+    LedgerScreen(ShardContext context, Ledger ledger, @Nullable Recovery recovery, TimedReleases releases) {
+        super(context, ledger, recovery);
+        this.ledger = ledger;
+        this.releases = releases;
+    }
+
+    @Override
+    @Nullable
+    Answer refusalByRules(LedgerCommand command) {
+        return switch (command) {
+            case LedgerCommand.PayOut payOut -> {
+                Answer inDoubt = recovery == null ? null : recovery.refusal(payOut);
+                yield inDoubt != null ? inDoubt : refusalIfPaused(keyOf(payOut));
+            }
+            case LedgerCommand.BookPayOut(LedgerCommand.PayOut payOut, String _) ->
+                recovery == null ? null : recovery.refusal(payOut);
+            case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
+                sendsNothing(payOut) ? null : refusalIfPaused(keyOf(payOut));
+            case LedgerCommand.Release _ ->
+                releases.isStandingBy()
+                        ? Answer.unavailable("the cluster was restored, and waits for `tpay promote`")
+                        : null;
+            default -> null;
+        };
+    }
+
+    /** Whether trying this payout only books what the gateway has shown. */
+    boolean sendsNothing(LedgerCommand.PayOut tried) {
+        return isReplaying() || ledger.hasForgotten(keyOf(tried));
+    }
+
+    static String keyOf(LedgerCommand.PayOut payOut) {
+        return Saga.key(payOut.seller(), payOut.id());
+    }
+}

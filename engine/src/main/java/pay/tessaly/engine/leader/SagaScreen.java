@@ -1,0 +1,52 @@
+package pay.tessaly.engine.leader;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.part.ShardLeader;
+import pay.tessaly.engine.recovery.Recovery;
+import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.SagaStateMachine;
+
+/**
+ * Says whether the shard's state and the cluster's settings allow a caller's command. It changes nothing. Whether there is
+ * room for the command's work is for the leader's admission, which comes next.
+ */
+abstract class SagaScreen<C extends Command> {
+    final View view;
+    final @Nullable Recovery recovery;
+    private final ShardContext context;
+    private final SagaStateMachine sagas;
+
+    SagaScreen(ShardContext context, SagaStateMachine sagas, @Nullable Recovery recovery) {
+        view = context.reactor().view();
+        this.context = context;
+        this.sagas = sagas;
+        this.recovery = recovery;
+    }
+
+    /** The answer to a command that may not be committed now, or null. */
+    final @Nullable Answer refusal(C command) {
+        return sagas.level().atLeast(command.since()) ? refusalByRules(command) : ShardLeader.tooNew(command.since());
+    }
+
+    abstract @Nullable Answer refusalByRules(C command);
+
+    /** A repeat always gets through. */
+    final @Nullable Answer refusalIfPaused(String key) {
+        Answer paused = pauseOf(key);
+        return paused != null && sagas.find(key) == null ? paused : null;
+    }
+
+    final @Nullable Answer pauseOf(String key) {
+        Intake kind = Intake.of(context.shard(), key);
+        return kind.isPaused(view.newest()) ? Answer.unavailable("new " + Json.name(kind) + " are paused") : null;
+    }
+
+    /** Whether payments that the gateway has shown get past the pause, and need no room. None can be sent meanwhile. */
+    final boolean isReplaying() {
+        return recovery != null && recovery.isReplaying();
+    }
+}

@@ -1,0 +1,29 @@
+package pay.tessaly.engine.query;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.Outcome;
+
+/**
+ * Passes a gateway's callback to the leader that has its call. Like an {@link Instruction} it is never logged: the leader
+ * compares the operation with its call, and commits what it makes of that. It needn't wait for a confirmation of the leader,
+ * so it is sent as a write, in the form of the command to settle with the fingerprint behind it.
+ */
+public record Callback(Outcome outcome, long fingerprint) implements Encodable {
+    @Override
+    public void write(Encoder out) {
+        Command.settle(outcome).write(out);
+        out.number(fingerprint);
+    }
+
+    /** @param rest what follows a command to settle */
+    public static boolean isNext(Decoder rest) {
+        return rest.remaining() > 0;
+    }
+
+    public static Callback read(Outcome outcome, Decoder rest) {
+        return new Callback(outcome, rest.number());
+    }
+}
