@@ -138,7 +138,7 @@
       <dependency>
         <groupId>de.siegmar</groupId>
         <artifactId>fastcsv</artifactId>
-        <version>4.1.0</version>
+        <version>4.4.1</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

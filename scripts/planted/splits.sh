@@ -22,7 +22,7 @@ plant split-child-unnamed split-unheard events/EventFeed 'kin.lastChild() >= kno
 # Reconciliation.
 plant split-rows-to-parent split-books reconcile/FeedReader 'isSplitting ? placement.nextOwner(kind, id) : shard' shard
 plant split-old-rows-cached split-books reconcile/Reconciler 'readers.values().forEach(FeedReader::forgetPages);' ''
-plant split-matches-again split-books reconcile/Matching 'positions.firstFrom(scanned)' 0
+plant split-matches-again split-books reconcile/WaitingRecords 'positions.firstFrom(scanned)' 0
 
 # The child's replicas, and backups.
 plant split-child-halts split-story replica/Voter '!placement.splits().isNew(shardId)' true

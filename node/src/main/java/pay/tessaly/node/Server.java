@@ -168,8 +168,8 @@ public final class Server {
     /** Feeds have clients of their own, so that a large page never holds up a payment's call. */
     private List<Settlements> feedsOf(Reactor reactor) {
         return endpointsOf(reactor).stream()
-                .<Settlements>map(
-                        endpoint -> new HttpSettlements(endpoint, config.gatewayKey(), feedSorter, reactor.loop()))
+                .<Settlements>map(endpoint -> new HttpSettlements(
+                        endpoint, config.gatewayKey(), reactor.loop()::schedule, feedSorter, reactor.loop()))
                 .toList();
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -43,6 +45,12 @@ final class FeedReader {
     /** About 1 MB each. */
     private static final int MAX_PAGES = 160;
 
+    private static final long MAX_BYTES = 200 << 20;
+
+    /** A page of unusually long texts is taken in several chunks, so that each fits into an answer. */
+    private static final int MAX_CHUNK_CHARS = 2_500_000;
+
+    private static final int KEPT_ENDS = 256;
     private static final long UNUSED_PAGE_MS = 15_000;
 
     private static final int MAX_PAGES_AHEAD = 64;
@@ -60,17 +68,20 @@ final class FeedReader {
     /** Consecutive rows, by the id of the shard that they concern, and the net of them all. */
     private record Chunk(long lastSeq, Map<Integer, byte[]> byShard, Sums net) {}
 
+    /** An answer to a read at this time showed no row after this one. */
+    private record End(long lastSeq, long askedMs) {}
+
     /** The rows from a multiple of the page size on. The feed's last page fills up over several reads. */
     private static final class Page {
         final long fullSeq;
         final List<Chunk> chunks = new ArrayList<>();
         long lastSeq;
         long dueMs = Long.MIN_VALUE;
-        long askedMs;
         long usedMs;
+        long bytes;
 
-        /** Whether its last read got all that the gateway had. */
-        boolean isFinished;
+        /** If its last read reached the feed's end, a time at which the feed is known to have had no more. */
+        long endMs = Matching.NEVER;
 
         Page(long number) {
             lastSeq = number * PAGE_ROWS;
@@ -86,8 +97,10 @@ final class FeedReader {
     /** The earliest go first, so that shards that are behind join the others, and one reading serves them all. */
     private final TreeSet<Long> wantedPages = new TreeSet<>();
 
+    private final ArrayDeque<End> ends = new ArrayDeque<>();
     private @Nullable String feed;
     private @Nullable String lastMark;
+    private long lastMarkMs;
     private long identifiedMs;
     private long identifyDueMs = Long.MIN_VALUE;
     private int pagesAhead = 1;
@@ -113,10 +126,15 @@ final class FeedReader {
         if (feed == null || feed.isEmpty()) {
             return rows.build("", afterSeq, feed == null ? FeedSlice.NOT_AT_END : nowMs - identifiedMs, problem);
         }
-        Page page = visit(afterSeq, nowMs, rows::hasRoom, chunk -> rows.add(chunk.byShard));
-        boolean atEnd = page.isFinished && page.lastSeq < page.fullSeq;
-        return rows.build(
-                feed, Math.max(afterSeq, page.lastSeq), atEnd ? nowMs - page.askedMs : FeedSlice.NOT_AT_END, problem);
+        long[] reached = {afterSeq};
+        Page page = visit(afterSeq, nowMs, rows::hasRoom, chunk -> {
+            if (rows.hasRoom()) {
+                rows.add(chunk.byShard);
+                reached[0] = chunk.lastSeq;
+            }
+        });
+        boolean atEnd = page.endMs != Matching.NEVER && reached[0] >= page.lastSeq;
+        return rows.build(feed, reached[0], atEnd ? nowMs - page.endMs : FeedSlice.NOT_AT_END, problem);
     }
 
     /**
@@ -181,7 +199,9 @@ final class FeedReader {
                 rows -> parse(failed, () -> {
                     String first = rows.hasNext() ? rows.next().mark() : "";
                     boolean isRepeated = first.equals(lastMark);
+                    long markedMs = lastMarkMs;
                     lastMark = first;
+                    lastMarkMs = nowMs;
                     if (!first.equals(feed)) {
                         if (!isRepeated) {
                             if (isCheck) {
@@ -194,7 +214,7 @@ final class FeedReader {
                         forgetPages();
                     }
                     feed = first;
-                    identifiedMs = nowMs;
+                    identifiedMs = isRepeated ? markedMs : identifiedMs;
                     identifyDueMs = nowMs + (first.isEmpty() ? POLL_MS : IDENTIFY_MS);
                     if (first.isEmpty()) {
                         onSuccess();
@@ -206,6 +226,7 @@ final class FeedReader {
     void forgetPages() {
         pages.clear();
         wantedPages.clear();
+        ends.clear();
     }
 
     private Page page(long number) {
@@ -265,13 +286,29 @@ final class FeedReader {
     private static boolean take(
             Iterator<Settlements.Row> rows, long afterSeq, long upToSeq, List<Settlements.Row> taken) {
         try {
+            int chars = 0;
             for (long seq = afterSeq;
                     seq < upToSeq && rows.hasNext();
                     seq = taken.getLast().seq()) {
-                taken.add(rows.next());
+                if (chars > MAX_CHUNK_CHARS) {
+                    return false;
+                }
+                Settlements.Row row = rows.next();
+                Movement movement = row.movement();
+                chars += row.reference().length()
+                        + movement.id().length()
+                        + movement.parent().length()
+                        + movement.detail().length();
+                taken.add(row);
             }
             return true;
         } catch (Settlements.Unfinished _) {
+            return false;
+        } catch (MalformedException wrong) {
+            // The next read starts at the fault, and reports it.
+            if (taken.isEmpty()) {
+                throw wrong;
+            }
             return false;
         }
     }
@@ -283,7 +320,11 @@ final class FeedReader {
         boolean isSplitting = placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
         Sums net = new Sums();
         long lastSeq = afterSeq;
-        for (Settlements.Row row : rows) {
+        boolean passesForeignTypes = placement.featureLevel().atLeast(FeatureLevel.V0_5);
+        for (Settlements.Row read : rows) {
+            Settlements.Row row = read.isOfForeignType() && !passesForeignTypes
+                    ? new Settlements.Row(read.seq(), read.movement(), read.reference())
+                    : read;
             Movement movement = row.movement();
             if (!placement.featureLevel().atLeast(movement.type().rowSince())) {
                 throw new MalformedException("row " + row.seq() + " can be booked once every node runs release "
@@ -297,11 +338,11 @@ final class FeedReader {
             String kind = ref == null ? ShardKinds.CHECKOUT : ShardKinds.of(ref);
             String id = ref == null ? movement.id() : ref.owner();
             Shard shard = placement.owner(kind, id);
-            WaitingRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
+            PackedRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
             // Only their logs know which of the two has the id by now.
             Shard child = isSplitting ? placement.nextOwner(kind, id) : shard;
             if (child.id() != shard.id()) {
-                WaitingRows.pack(row, byShard.computeIfAbsent(child.id(), _ -> new Encoder(4096)), scratch);
+                PackedRows.pack(row, byShard.computeIfAbsent(child.id(), _ -> new Encoder(4096)), scratch);
             }
             if (bare.hasCompleted(row)) {
                 Stream.of(
@@ -311,7 +352,7 @@ final class FeedReader {
                         .distinct()
                         .filter(other -> other != shard.id() && other != child.id())
                         .forEach(other ->
-                                WaitingRows.pack(row, byShard.computeIfAbsent(other, _ -> new Encoder(4096)), scratch));
+                                PackedRows.pack(row, byShard.computeIfAbsent(other, _ -> new Encoder(4096)), scratch));
             }
             lastSeq = row.seq();
         }
@@ -333,12 +374,36 @@ final class FeedReader {
         }
         if (chunk.lastSeq > page.lastSeq) {
             page.chunks.add(chunk);
+            page.bytes += chunk.byShard.values().stream()
+                    .mapToLong(rows -> rows.length)
+                    .sum();
+            long bytes = pages.values().stream().mapToLong(each -> each.bytes).sum();
+            while (bytes > MAX_BYTES) {
+                bytes -= pages.removeFirst().bytes;
+            }
         }
         page.lastSeq = chunk.lastSeq;
-        page.isFinished = isFinished;
-        page.askedMs = askedMs;
-        page.dueMs = askedMs + POLL_MS;
+        boolean showsEnd = isFinished && page.lastSeq < page.fullSeq;
+        page.endMs = showsEnd ? confirm(new End(page.lastSeq, askedMs)) : Matching.NEVER;
+        page.dueMs = showsEnd && page.endMs == Matching.NEVER ? askedMs : askedMs + POLL_MS;
         onSuccess();
+    }
+
+    /**
+     * A proxy can cut a page between two rows and give it a length. So the feed's end counts once two answers have shown it, and as of
+     * the earlier. Returns that time. A second request for each answer wouldn't do, since a busy feed has another end by then.
+     */
+    private long confirm(End shown) {
+        long otherMs = ends.stream()
+                .filter(other -> other.lastSeq <= shown.lastSeq)
+                .mapToLong(End::askedMs)
+                .max()
+                .orElse(Matching.NEVER);
+        ends.add(shown);
+        if (ends.size() > KEPT_ENDS) {
+            ends.remove();
+        }
+        return Math.min(otherMs, shown.askedMs);
     }
 
     private void fail(Page page, String why) {

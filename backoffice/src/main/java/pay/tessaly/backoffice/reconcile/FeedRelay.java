@@ -127,7 +127,7 @@ final class FeedRelay {
         if (batch.lastSeq() > lastSeq) {
             Map<Integer, byte[]> byShard = new TreeMap<>();
             // An answer may start too early, and a row that came twice would pass for a double charge.
-            batch.byShard().forEach((shard, rows) -> byShard.put(shard, WaitingRows.after(lastSeq, rows)));
+            batch.byShard().forEach((shard, rows) -> byShard.put(shard, PackedRows.after(lastSeq, rows)));
             int size = byShard.values().stream().mapToInt(rows -> rows.length).sum();
             stretches.add(new Stretch(batch.lastSeq(), byShard, size, clock.getAsLong()));
             bytes += size;

@@ -35,7 +35,7 @@ record MatchKeys(References references, int gateways, Books books) {
     Settlements.Row placed(Settlements.Row row, int gateway) {
         Movement read = row.movement();
         if (read.type().isUnknown() || (read.type().isFailure() && references.parse(row.reference()) == null)) {
-            return new Settlements.Row(row.seq(), placed(read, gateway), row.reference());
+            return new Settlements.Row(row.seq(), placed(read, gateway), row.reference(), row.isOfForeignType());
         }
         return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, nameOf(gateway)) : row;
     }

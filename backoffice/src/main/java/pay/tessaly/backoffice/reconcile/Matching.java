@@ -2,32 +2,30 @@ package pay.tessaly.backoffice.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.Invariant;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.extension.CopiedPositions;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.CheckoutBooks;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
+import pay.tessaly.money.reconcile.TickedRows;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
@@ -43,6 +41,10 @@ import pay.tessaly.money.saga.Step;
  * </ul>
  *
  * A leader that is deposed may judge by old state, but can't commit what it finds.
+ *
+ * <p>Each side has room for only so many, and then waits for the other. Both can be full at once: of the rows of sagas that stay
+ * open, or of the records of a gateway whose feed is down. So when many rows wait, those that agree with the shard's own
+ * operations are {@link pay.tessaly.money.reconcile.TickedRows ticked off} in the history, and the feed is read on.
  */
 final class Matching {
     static final long NEVER = Long.MIN_VALUE / 2;
@@ -54,15 +56,18 @@ final class Matching {
     private static final long STRAGGLE_AFTER_MS = 5000;
 
     private static final long ROUND_MS = 1000;
-    private static final int MAX_MARKS = 32;
-
-    /** When one side is this far ahead, it waits for the other. */
-    private static final int MAX_WAITING_RECORDS = 20_000;
-
-    private static final int MAX_WAITING_ROWS = 200_000;
     private static final int MAX_FINDINGS = 1000;
-    private static final int RECORDS_PER_TURN = 400;
     private static final int STRAGGLERS_PER_TURN = 2000;
+    private static final int NEW_STRAGGLERS_PER_ROUND = 30_000;
+
+    /** With more stragglers than this, each is ticked off if it can be. */
+    private static final int CROWD = 20_000;
+
+    /** With more than this, those are that have waited long enough to be saved whole. */
+    private static final int FEW = 1000;
+
+    /** A round that has booked so many fees and transfers waits while the outbox has so many entries. Checkouts need the rest of it. */
+    private static final int MANY_ENTRIES = 4000;
 
     /** A failure's row also comes to the shard of its id, which needn't be the one that books it. */
     interface OtherShards {
@@ -73,20 +78,16 @@ final class Matching {
         boolean forward(ReconcileCommand.TakeBack failure);
     }
 
-    /** Where the history ended at some time. */
-    private record Mark(long atMs, long end) {}
-
     private final ShardHistory history;
     private final Books books;
     private final References references;
-    private final Consumer<ReconcileCommand> lateFacts;
+    private final Proposals proposals;
     private final OtherShards others;
     private final List<FeedCursor> cursors;
     private final MatchKeys keys;
     private final WaitingRows rows;
-    private final Long2LongOpenHashMap recordAtByFingerprint = new Long2LongOpenHashMap();
-    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
-    private long scanned;
+    private final WaitingRecords records;
+    private final RowTicker ticker;
 
     private long matched;
     private Sums matchedSums = new Sums();
@@ -97,23 +98,37 @@ final class Matching {
     private int leftInRound;
     private long roundCoversMs = NEVER;
     private long rowsJudgedMs = NEVER;
-    private long recordsJudgedMs = NEVER;
+    private int bookedInRound;
+
+    /** This round ticks off the rows that came by this time. */
+    private long ticksUpToMs = NEVER;
+
+    /** How many rows of this round can only wait for the scan. */
+    private int heldByScan;
+
+    /**
+     * Such rows fill the room, while the scan waits for rows that are further on. They are then reported without it. A break that
+     * comes too early so closes by itself when its record is given up.
+     */
+    private boolean isDeadlocked;
 
     Matching(
             ShardHistory history,
             Reconciliation state,
             References references,
             int gateways,
-            Consumer<ReconcileCommand> lateFacts,
+            Consumer<ReconcileCommand> propose,
             OtherShards others,
             long nowMs) {
         this.history = history;
         this.books = state.books();
         this.references = references;
-        this.lateFacts = lateFacts;
+        proposals = new Proposals(state, propose);
         this.others = others;
         keys = new MatchKeys(references, gateways, books);
         rows = new WaitingRows(keys);
+        records = new WaitingRecords(history, keys);
+        ticker = new RowTicker(new TickedRows(history), proposals);
         cursors = IntStream.range(0, gateways).mapToObj(FeedCursor::new).toList();
         Decoder progress = state.progress();
         if (progress.remaining() > 0) {
@@ -125,39 +140,38 @@ final class Matching {
         return cursors;
     }
 
-    void forEachWaitingRow(Consumer<Settlements.Row> action) {
-        rows.forEach(action);
+    /** Includes every waiting row of this checkout or seller whose call may still be open. */
+    List<Settlements.Row> rowsOf(String owner) {
+        return rows.of(owner);
     }
 
-    boolean wantsRows() {
-        return rows.size() < MAX_WAITING_ROWS
-                || recordAtByFingerprint.size() >= MAX_WAITING_RECORDS
-                || !isFetchingNewRows();
+    /** Until rows can be ticked off, only more rows can free a scan that is stuck, and none can while a feed is down. */
+    boolean wantsRows(FeedCursor cursor) {
+        return !rows.isFull()
+                || (!canTick()
+                        && records.isFull()
+                        && (!cursor.problem.isEmpty() || cursors.stream().allMatch(each -> each.problem.isEmpty())));
     }
 
-    private boolean isFetchingNewRows() {
-        return cursors.stream().allMatch(cursor -> cursor.fetchedSeq >= cursor.takenSeq);
+    private boolean canTick() {
+        return books.level().atLeast(FeatureLevel.V0_5);
     }
 
     /** @param askedMs when the slice was asked for */
     void take(FeedCursor cursor, FeedSlice slice, long askedMs, long nowMs) {
         if (!slice.feed().isEmpty() && !slice.feed().equals(cursor.feed)) {
+            if (cursor.takenSeq > 0 && !rows.leaveFeed(cursor.gateway)) {
+                return;
+            }
             cursor.feed = slice.feed();
             changed = true;
             if (cursor.takenSeq > 0) {
-                rows.leaveFeed(cursor.gateway);
                 cursor.takenSeq = 0;
                 cursor.fetchedSeq = 0;
                 return;
             }
         }
-        rows.add(
-                cursor,
-                slice.rows(),
-                fingerprint -> recordAtByFingerprint.remove(fingerprint) != 0,
-                this::countRow,
-                nowMs,
-                history.end());
+        rows.add(cursor, slice.rows(), records::match, this::countRow, nowMs, history.end());
         changed |= rows.giveUpInherited(cursor.gateway, slice.lastSeq());
         changed |= slice.lastSeq() > cursor.fetchedSeq;
         cursor.fetchedSeq = slice.lastSeq();
@@ -168,8 +182,7 @@ final class Matching {
     }
 
     private void countRow(Decoder row) {
-        row.number();
-        count(Movement.read(row));
+        count(Settlements.Row.movementIn(row));
     }
 
     private void count(Movement movement) {
@@ -180,13 +193,14 @@ final class Matching {
 
     /** Does a millisecond or two of work. Returns whether more is ready. */
     boolean work(long nowMs) {
-        boolean moreRecords = scan();
-        if (leftInRound == 0 && nowMs >= roundDueMs && found.size() < MAX_FINDINGS) {
+        boolean moreRecords = records.scan(this::onRecord);
+        if (leftInRound == 0 && nowMs >= roundDueMs && hasRoomToJudge()) {
             startRound(nowMs);
         }
         for (int left = STRAGGLERS_PER_TURN; left > 0 && canJudge(); left--, leftInRound--) {
             rows.judgeNext(straggler -> judge(straggler, nowMs));
         }
+        ticker.endTurn();
         if (leftInRound == 0) {
             rowsJudgedMs = roundCoversMs;
         }
@@ -194,60 +208,63 @@ final class Matching {
     }
 
     private boolean canJudge() {
-        return leftInRound > 0 && found.size() < MAX_FINDINGS;
+        return leftInRound > 0 && hasRoomToJudge() && !awaitsCommits();
     }
 
-    private boolean scan() {
-        if (!canScan()) {
-            return false;
-        }
-        int[] left = {RECORDS_PER_TURN};
-        long end = history.end();
-        boolean valid = history.scan(scanned, item -> {
-            Booked.forEachIn(item, booked -> onRecord(booked, item));
-            scanned = item.next();
-            return --left[0] > 0;
-        });
-        Invariant.check(valid, "reconciliation's position is one in the history");
-        if (left[0] > 0) {
-            scanned = end;
-        }
-        return canScan();
+    /** Findings leave with the next progress. While that is too large to save, the rows must still be ticked off. */
+    private boolean hasRoomToJudge() {
+        return found.size() < MAX_FINDINGS || !canAdvance();
     }
 
-    private boolean canScan() {
-        return scanned < history.end() && recordAtByFingerprint.size() < MAX_WAITING_RECORDS;
+    /** Whether a round goes on as soon as what it has proposed is applied and posted. */
+    boolean awaitsCommits() {
+        return leftInRound > 0
+                && (!proposals.hasRoom()
+                        || (bookedInRound >= MANY_ENTRIES
+                                && books instanceof CheckoutBooks checkouts
+                                && checkouts.shard().outbox().size() >= MANY_ENTRIES));
     }
 
-    private void onRecord(Booked booked, ShardHistory.Item record) {
-        if (!isOwn(booked)) {
-            return;
+    private boolean onRecord(Booked booked, long key) {
+        boolean hasRow = ticker.seqOf(booked.subject(), key) != RowTicker.NOT_TICKED || rows.match(key);
+        if (hasRow) {
+            count(booked.movement());
         }
-        Movement movement = booked.movement();
-        long fingerprint = keys.of(booked, record.key());
-        if (rows.match(fingerprint)) {
-            count(movement);
-        } else {
-            recordAtByFingerprint.put(fingerprint, record.position());
-            changed = true;
-        }
-    }
-
-    private boolean isOwn(Booked booked) {
-        return books.ownership().owns(booked.subject());
+        changed = true;
+        return hasRow;
     }
 
     private void startRound(long nowMs) {
         roundDueMs = nowMs + ROUND_MS;
         long completeMs = completeMs();
-        if (marks.size() < MAX_MARKS) {
-            marks.add(new Mark(nowMs, history.end()));
-        }
+        records.mark(nowMs);
         // Rows go first if they can, so that one with a wrong amount isn't at first taken for missing.
-        judgeRecords(recordAtByFingerprint.size() < MAX_WAITING_RECORDS ? rowsJudgedMs : completeMs);
-        rows.age(nowMs - STRAGGLE_AFTER_MS, scanned);
+        long readUpToMs = records.isFull() ? completeMs : rowsJudgedMs;
+        for (Booked own : records.takeMadeBy(readUpToMs - FEED_GRACE_MS, MAX_FINDINGS - found.size())) {
+            found.add(new Difference(
+                    Difference.Cause.MISSING_AT_GATEWAY, null, own.movement(), "", own.checkout(), own.seller()));
+        }
+        ageRows(nowMs);
+        isDeadlocked = canTick() && records.isFull() && heldByScan > WaitingRows.MAX_ROWS / 2;
+        if (!canTick() || rows.stragglers() <= FEW) {
+            ticksUpToMs = NEVER;
+        } else {
+            ticksUpToMs = rows.stragglers() > CROWD ? nowMs : nowMs - WaitingRows.PARK_AFTER_MS;
+        }
+        heldByScan = 0;
+        bookedInRound = 0;
         leftInRound = rows.queuedStragglers();
         roundCoversMs = Math.min(completeMs, rows.agedUpToMs());
+    }
+
+    /** Rows don't wait for a scan that has stopped, and not at all once they have stopped the feed too. */
+    private void ageRows(long nowMs) {
+        rows.repackIfFull();
+        boolean isScanStuck = canTick() && records.isFull();
+        rows.age(
+                isScanStuck && rows.isFull() ? nowMs : nowMs - STRAGGLE_AFTER_MS,
+                isScanStuck ? Long.MAX_VALUE : records.scanned(),
+                NEW_STRAGGLERS_PER_ROUND);
     }
 
     /** When every feed was last read to its end. */
@@ -255,36 +272,13 @@ final class Matching {
         return cursors.stream().mapToLong(cursor -> cursor.completeMs).min().orElseThrow();
     }
 
-    private void judgeRecords(long completeMs) {
-        long provenBefore = marks.stream()
-                .filter(mark -> mark.atMs + FEED_GRACE_MS <= completeMs)
-                .mapToLong(Mark::end)
-                .max()
-                .orElse(0);
-        long firstWaiting = scanned;
-        for (var each = recordAtByFingerprint.long2LongEntrySet().fastIterator(); each.hasNext(); ) {
-            Long2LongMap.Entry waiting = each.next();
-            long fingerprint = waiting.getLongKey();
-            if (waiting.getLongValue() < provenBefore && found.size() < MAX_FINDINGS) {
-                Booked own = Booked.allOf(history.read(waiting.getLongValue())).stream()
-                        .filter(booked -> MatchKeys.isOf(booked.movement(), fingerprint))
-                        .findFirst()
-                        .orElseThrow();
-                found.add(new Difference(
-                        Difference.Cause.MISSING_AT_GATEWAY, null, own.movement(), "", own.checkout(), own.seller()));
-                each.remove();
-            } else {
-                firstWaiting = Math.min(firstWaiting, waiting.getLongValue());
-            }
-        }
-        while (!marks.isEmpty() && marks.getFirst().end <= firstWaiting) {
-            recordsJudgedMs = marks.remove().atMs;
-        }
-    }
-
-    /** Returns whether the row is a break. Otherwise it is in flight, and waits on. */
+    /** Returns whether the row is dealt with. Otherwise it is in flight, and waits on. */
     private boolean judge(WaitingRows.Straggler straggler, long nowMs) {
-        if (straggler.recordAt >= scanned) {
+        if (ticker.mayHaveTicks() && ticker.seqOf(subjectOf(straggler.row), straggler.key) == straggler.row.seq()) {
+            changed = true;
+            return true;
+        }
+        if (straggler.recordAt >= records.scanned() && !isDueForTick(straggler)) {
             return false;
         }
         Settlements.Row row = straggler.row;
@@ -314,7 +308,7 @@ final class Matching {
             return judgeLateFact(straggler, ref);
         }
         if (ref == null) {
-            return report(row, null, List.of());
+            return report(straggler, null, List.of());
         }
         String sagaKey = ref.kind() == OperationRef.Kind.REFUND || ref.kind() == OperationRef.Kind.PAYOUT
                 ? Saga.key(ref.owner(), ref.part())
@@ -325,10 +319,44 @@ final class Matching {
             return reportOnceScanned(straggler, ref, endedLeg);
         }
         if (books.isOpen(sagaKey)) {
+            if (isDueForTick(straggler)
+                    && books instanceof CheckoutBooks checkouts
+                    && checkouts.shard().find(sagaKey) instanceof Checkout open) {
+                tick(straggler, sagaKey, action -> Booked.forEachIn(open, action));
+            }
             return false;
         }
         ShardHistory.Item record = history.find(sagaKey);
-        return record == null ? report(row, ref, List.of()) : reportOnceScanned(straggler, ref, record);
+        return record == null ? report(straggler, ref, List.of()) : reportOnceScanned(straggler, ref, record);
+    }
+
+    private boolean isDueForTick(WaitingRows.Straggler straggler) {
+        return straggler.sinceMs <= ticksUpToMs;
+    }
+
+    /** What {@link Booked#subject} is for the row's record. */
+    private String subjectOf(Settlements.Row row) {
+        OperationRef ref = row.movement().type().isStandalone() ? null : references.parse(row.reference());
+        return ref == null || ref.kind() == OperationRef.Kind.PAYOUT
+                ? row.movement().id()
+                : ref.owner();
+    }
+
+    /**
+     * Proposes to tick the row off, if the scan is sure to come upon an operation that agrees with it. Returns whether it has.
+     *
+     * @param toBeScanned lists what the record with this key will show the scan
+     */
+    private boolean tick(WaitingRows.Straggler straggler, String recordKey, Consumer<Consumer<Booked>> toBeScanned) {
+        String subject = subjectOf(straggler.row);
+        String operation = straggler.row.movement().id();
+        boolean[] agrees = {false};
+        toBeScanned.accept(own -> agrees[0] |= own.movement().id().equals(operation)
+                && own.subject().equals(subject)
+                && keys.of(own, recordKey) == straggler.key);
+        return agrees[0]
+                && rows.isFirst(straggler)
+                && ticker.tick(new TickedRows.Tick(subject, straggler.key, straggler.row.seq()));
     }
 
     /** The row may have got its reference in this reading of the feed, and not in the one that its owner had. */
@@ -360,7 +388,7 @@ final class Matching {
                             ? new ReconcileCommand.BookRow(fact, gateway)
                             : new ReconcileCommand.TakeBack(fact, ref));
         }
-        return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler.row, ref, List.of());
+        return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler, ref, List.of());
     }
 
     private ShardHistory.@Nullable Item findLateFact(Movement about, @Nullable OperationRef ref) {
@@ -383,20 +411,21 @@ final class Matching {
             }
             case ALONE -> {
                 // If so many rows wait that no more are fetched, the feed's end is never reached.
-                boolean isDue = wantsRows()
+                boolean isDue = cursors.stream().anyMatch(this::wantsRows)
                         ? completeMs() >= straggler.sinceMs + FEED_GRACE_MS
                         : nowMs >= straggler.sinceMs + STRAGGLE_AFTER_MS;
                 if (!isDue) {
                     leaveOpen(straggler);
                 }
-                yield isDue && report(row, ref, List.of());
+                yield isDue && report(straggler, ref, List.of());
             }
-            case BREAK -> report(row, ref, List.of());
+            case BREAK -> report(straggler, ref, List.of());
         };
     }
 
     private void book(WaitingRows.Straggler straggler, ReconcileCommand fact) {
-        lateFacts.accept(fact);
+        proposals.propose(fact, 1);
+        bookedInRound += fact instanceof ReconcileCommand.BookRow ? 1 : 0;
         leaveOpen(straggler);
     }
 
@@ -415,11 +444,30 @@ final class Matching {
     private boolean reportOnceScanned(
             WaitingRows.Straggler straggler, @Nullable OperationRef ref, ShardHistory.Item record) {
         straggler.recordAt = record.position();
-        return record.position() < scanned && report(straggler.row, ref, Booked.allOf(record));
+        if (record.position() >= records.scanned()) {
+            if (isDueForTick(straggler) && tick(straggler, record.key(), action -> Booked.forEachIn(record, action))) {
+                return false;
+            }
+            if (awaitsScan()) {
+                return false;
+            }
+        }
+        return report(straggler, ref, Booked.allOf(history.read(record.position())));
+    }
+
+    /** For a row that nothing but the scan can take further. */
+    private boolean awaitsScan() {
+        heldByScan++;
+        return !isDeadlocked;
     }
 
     /** @param own all that the shard has on record under the row's reference, for any of its saga's steps */
-    private boolean report(Settlements.Row row, @Nullable OperationRef ref, List<Booked> own) {
+    private boolean report(WaitingRows.Straggler straggler, @Nullable OperationRef ref, List<Booked> own) {
+        if (found.size() >= MAX_FINDINGS || (straggler.historyEnd > records.scanned() && awaitsScan())) {
+            leaveOpen(straggler);
+            return false;
+        }
+        Settlements.Row row = straggler.row;
         Movement movement = row.movement();
         String checkout = ref == null || ref.kind() == OperationRef.Kind.PAYOUT ? "" : ref.owner();
         String seller = switch (ref == null ? OperationRef.Kind.VOID : ref.kind()) {
@@ -452,21 +500,20 @@ final class Matching {
 
     /** One that has waited since before V0_4 is under its bare fingerprint. */
     private boolean takeRecord(Movement own, int gateway) {
-        return recordAtByFingerprint.remove(own.fingerprint() + gateway) != 0
-                || recordAtByFingerprint.remove(own.fingerprint()) != 0;
+        return records.match(own.fingerprint() + gateway) || records.match(own.fingerprint());
     }
 
     /** Every row and record from before this time is matched, found to be a break, or in flight. */
     long judgedUpToMs() {
-        return Math.min(rowsJudgedMs, recordsJudgedMs);
+        return Math.min(rowsJudgedMs, records.judgedUpToMs());
     }
 
     int waiting() {
-        return rows.size() + recordAtByFingerprint.size();
+        return rows.size() + records.size();
     }
 
     boolean hasScannedAll() {
-        return scanned == history.end();
+        return records.scanned() == history.end();
     }
 
     boolean hasFindings() {
@@ -477,11 +524,15 @@ final class Matching {
         return changed || hasFindings();
     }
 
+    /** Whether the progress fits into a command. If not, matching goes on until it does. */
+    boolean canAdvance() {
+        return rows.canSave();
+    }
+
     /** Hands over all that is new, with the progress from which another leader would carry on to the same result. */
     ReconcileCommand.Advance advance(long nowMs) {
-        Encoder out = new Encoder().number(scanned).number(recordAtByFingerprint.size());
-        Long2LongMaps.fastForEach(
-                recordAtByFingerprint, each -> out.number(each.getLongKey()).number(scanned - each.getLongValue()));
+        Encoder out = new Encoder();
+        records.save(out);
         rows.save(out, nowMs);
         out.list(cursors, (cursor, to) -> to.text(cursor.feed).number(cursor.takenSeq));
         var advance = new ReconcileCommand.Advance(matched, matchedSums, found, out.toBytes());
@@ -493,15 +544,7 @@ final class Matching {
     }
 
     private void load(Decoder in, long nowMs) {
-        scanned = in.number();
-        for (int left = in.count(); left > 0; left--) {
-            long fingerprint = in.number();
-            long position = scanned - in.number();
-            if (books.ownership().isWhole()
-                    || Booked.allOf(history.read(position)).stream().allMatch(this::isOwn)) {
-                recordAtByFingerprint.put(fingerprint, position);
-            }
-        }
+        records.load(in);
         rows.load(in, nowMs);
         for (FeedCursor cursor : cursors.subList(0, Math.min(in.count(), cursors.size()))) {
             cursor.feed = in.text();
@@ -510,24 +553,13 @@ final class Matching {
         }
     }
 
-    /** A parent's progress as its child's. Of the records that wait, it keeps those that the child has. */
+    /** A parent's progress as its child's. */
     static byte[] translate(Decoder progress, CopiedPositions positions) {
         if (progress.remaining() == 0) {
             return new byte[0];
         }
-        record Waiting(long fingerprint, long position) {}
-        long scanned = progress.number();
-        long ownScanned = positions.firstFrom(scanned);
-        List<Waiting> latestFirst =
-                new ArrayList<>(progress.list(in -> new Waiting(in.number(), scanned - in.number())));
-        latestFirst.sort(Comparator.comparingLong(Waiting::position).reversed());
-        List<Waiting> own = latestFirst.stream()
-                .map(each -> new Waiting(each.fingerprint, positions.of(each.position)))
-                .filter(each -> each.position != CopiedPositions.NOT_COPIED)
-                .toList();
-        Encoder out = new Encoder()
-                .number(ownScanned)
-                .list(own, (each, to) -> to.number(each.fingerprint).number(ownScanned - each.position));
+        Encoder out = new Encoder();
+        WaitingRecords.translate(progress, positions, out);
         progress.copyRest(out);
         return out.toBytes();
     }

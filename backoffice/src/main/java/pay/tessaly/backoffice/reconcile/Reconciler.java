@@ -57,7 +57,6 @@ final class Reconciler implements Duty {
     private final FailureTotals failures;
     private final ResolvedRows resolvedRows;
     private final FailureCourier courier;
-    private final FeedWitness witness;
     private final Runnable stopWitnessing;
     private final Map<Integer, FeedReader> readers = new HashMap<>();
     private final Map<Integer, FeedSource> sources = new HashMap<>();
@@ -92,7 +91,7 @@ final class Reconciler implements Duty {
                 reactor, context.shard().id(), state, context.feeds().size(), backup, this::propose);
         matching = new Matching(
                 context.history(), state, references, context.feeds().size(), this::propose, courier, startedMs);
-        witness = new FeedWitness(matching, context.feeds(), references, state.breaks(), () -> committedUpToMs);
+        var witness = new FeedWitness(matching, context.feeds(), state.breaks(), () -> committedUpToMs);
         stopWitnessing = context.shardFeed().attach(witness);
         stopMeasuring = context.meters().watch(this::measure);
         for (int gateway = 0; gateway < context.feeds().size(); gateway++) {
@@ -158,14 +157,14 @@ final class Reconciler implements Duty {
         }
         long nowMs = reactor.loop().nowMs();
         for (FeedCursor cursor : matching.cursors()) {
-            if (nowMs >= cursor.dueMs && matching.wantsRows()) {
+            if (nowMs >= cursor.dueMs && matching.wantsRows(cursor)) {
                 fetch(cursor, nowMs);
             }
         }
         boolean moreToMend = mending.work();
         boolean moreToCount = count();
         resolvedRows.pair(this::propose);
-        if ((matching.work(nowMs) || moreToMend || moreToCount) && !workDue) {
+        if ((matching.work(nowMs) || matching.awaitsCommits() || moreToMend || moreToCount) && !workDue) {
             workDue = true;
             leader.later(1, () -> {
                 workDue = false;
@@ -215,9 +214,7 @@ final class Reconciler implements Duty {
             cursor.dueMs = nowMs + FeedSource.pauseMs(batch, cursor.fetchedSeq);
             if (batch != null && !ended) {
                 cursor.problem = batch.problem();
-                FeedSlice slice = batch.sliceOf(self);
-                matching.take(cursor, slice, askedMs, nowMs);
-                witness.taken(slice.rows(), nowMs);
+                matching.take(cursor, batch.sliceOf(self), askedMs, nowMs);
             }
         };
         // A relay gets its own rows with its subtree's.
@@ -256,7 +253,7 @@ final class Reconciler implements Duty {
                 // One batch of entries at a time, so that a flood of breaks can't fill the outbox.
                 ? !state.books().owes(entry -> entry.kind().isAboutBreak())
                 : matching.hasChanged() && nowMs >= committedAtMs + everyMs;
-        if (due) {
+        if (due && matching.canAdvance()) {
             committedAtMs = nowMs;
             proposedUpToMs = matching.judgedUpToMs();
             proposedAdvances++;
@@ -284,6 +281,7 @@ final class Reconciler implements Duty {
                     ReconcileCommand.PostAgain _,
                     ReconcileCommand.Mended _,
                     ReconcileCommand.Told _,
+                    ReconcileCommand.TickRows _,
                     ReconcileCommand.PairResolved _,
                     ReconcileCommand.StartSeries _ ->
                 throw new MalformedException("only a shard's leader mends its books");

@@ -5,14 +5,22 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.OperationRef;
 
 /**
  * The gateway's rows that have yet to meet the shard's own record. Most wait a second or two for their saga to end,
@@ -20,11 +28,27 @@ import pay.tessaly.money.reconcile.Movement;
  * Those that wait longer become {@link Straggler}s.
  */
 final class WaitingRows {
+    /** With so many rows, or so many bytes of batches, no more are fetched. A straggler takes about 400 bytes. */
+    static final int MAX_ROWS = 100_000;
+
+    private static final int MAX_PACKED_BYTES = 16 << 20;
+
+    /** Stragglers this old are saved whole, so that a stuck saga doesn't make a new leader read far back. */
+    static final long PARK_AFTER_MS = 60_000;
+
+    /** About 1,000 rows. For any more, a new leader does read back. */
+    private static final int MAX_PARKED_BYTES = 128 << 10;
+
+    /** The rows of a feed that has been replaced can't be read again, so they get more room. */
+    private static final int MAX_LEFT_BYTES = 2 << 20;
+
+    /** Only what release 0.4 left, or what waits below V0_5, can pass these. A place takes up to three bytes. */
+    private static final int MAX_SAVED_BYTES = 4 << 20;
+
+    private static final int MAX_SAVED_PLACES = 1_000_000;
+
     private static final long NONE = 0;
     private static final int SEQ_BITS = 48;
-
-    /** Stragglers this old are saved whole, so that a stuck saga never makes a new leader read far back. */
-    private static final long PARK_AFTER_MS = 60_000;
 
     /** A row that is looked into. Its place is its gateway and seq, or negative once it is saved whole. */
     static final class Straggler {
@@ -37,9 +61,13 @@ final class WaitingRows {
 
         long place;
         boolean gone;
+        int parkedBytes;
 
         /** Its saga's record is at this position, so there is nothing to learn until the scan has passed it. */
         long recordAt = -1;
+
+        /** Where the history ended when it came. Any record before that may be its own, whatever its reference says. */
+        long historyEnd;
 
         Straggler(Settlements.Row row, long key, long place, long afterMs, long sinceMs) {
             this.afterMs = afterMs;
@@ -51,7 +79,11 @@ final class WaitingRows {
     }
 
     /** @param afterMs the feed had none of these rows then */
-    private record Batch(int gateway, boolean isApart, byte[] rows, long afterMs, long arrivedMs, long historyEnd) {}
+    private record Batch(int gateway, boolean isApart, PackedRows rows, long afterMs, long arrivedMs, long historyEnd) {
+        Batch with(PackedRows fewer) {
+            return new Batch(gateway, isApart, fewer, afterMs, arrivedMs, historyEnd);
+        }
+    }
 
     private final Long2LongOpenHashMap placeByFingerprint = new Long2LongOpenHashMap();
     private final Long2ObjectOpenHashMap<Straggler> stragglers = new Long2ObjectOpenHashMap<>();
@@ -63,49 +95,50 @@ final class WaitingRows {
 
     private final MatchKeys keys;
     private long lastParked;
+    private long packedBytes;
+    private long parkedBytes;
+
+    /** It is made when a call asks, and dropped once more of its stragglers are gone than wait. */
+    private @Nullable Map<String, List<Straggler>> stragglersByOwner;
+
+    private int goneSinceIndexed;
 
     WaitingRows(MatchKeys keys) {
         this.keys = keys;
     }
 
-    private long keyOf(long fingerprint, Decoder row, int gateway, boolean isApart) {
-        return isApart ? keys.of(keys.placed(Settlements.Row.read(row.fork()), gateway)) : fingerprint;
+    private long keyOf(PackedRows.Entry entry, int gateway, boolean isApart) {
+        return isApart ? keys.of(keys.placed(entry.unpack(), gateway)) : entry.fingerprint();
     }
 
-    static void pack(Settlements.Row row, Encoder out, Encoder scratch) {
-        row.write(scratch.clear());
-        out.number(row.seq())
-                .number(row.movement().fingerprint())
-                .flag(row.movement().type().isLateFact())
-                .bytes(scratch);
-    }
-
-    /** Leaves out the packed rows up to a position. */
-    static byte[] after(long seq, byte[] rows) {
-        Decoder in = new Decoder(rows);
-        int left = rows.length;
-        while (left > 0 && in.number() <= seq) {
-            in.number();
-            in.flag();
-            in.nested();
-            left = in.remaining();
+    /** Those of a checkout or seller. It may also give rows that have just been matched. */
+    List<Settlements.Row> of(String owner) {
+        if (stragglersByOwner == null) {
+            stragglersByOwner = new HashMap<>();
+            goneSinceIndexed = 0;
+            toJudge.forEach(this::index);
         }
-        return left == rows.length ? rows : Arrays.copyOfRange(rows, rows.length - left, rows.length);
+        Set<Settlements.Row> found = new LinkedHashSet<>();
+        for (Straggler straggler : stragglersByOwner.getOrDefault(owner, List.of())) {
+            if (!straggler.gone) {
+                found.add(straggler.row);
+            }
+        }
+        batches.forEach(batch -> batch.rows.forEachOf(owner, this::ownerOf, found::add));
+        return List.copyOf(found);
     }
 
-    static void unpack(byte[] rows, Consumer<Settlements.Row> action) {
-        for (Decoder in = new Decoder(rows); in.remaining() > 0; ) {
-            in.number();
-            in.number();
-            in.flag();
-            action.accept(Settlements.Row.read(in.nested()));
+    private void index(Straggler straggler) {
+        if (stragglersByOwner != null && !straggler.gone) {
+            stragglersByOwner
+                    .computeIfAbsent(ownerOf(straggler.row), _ -> new ArrayList<>(2))
+                    .add(straggler);
         }
     }
 
-    /** It may also show rows that have just been matched, and a row twice. */
-    void forEach(Consumer<Settlements.Row> action) {
-        toJudge.forEach(straggler -> action.accept(straggler.row));
-        batches.forEach(batch -> unpack(batch.rows, action));
+    private String ownerOf(Settlements.Row row) {
+        OperationRef ref = keys.references().parse(row.reference());
+        return ref == null ? "" : ref.owner();
     }
 
     private static long place(int gateway, long seq) {
@@ -119,31 +152,39 @@ final class WaitingRows {
      */
     void add(
             FeedCursor cursor,
-            byte[] rows,
+            byte[] packed,
             LongPredicate matches,
             Consumer<Decoder> matched,
             long nowMs,
             long historyEnd) {
         boolean isApart = keys.tellGatewaysApart();
-        for (Decoder in = new Decoder(rows); in.remaining() > 0; ) {
-            long seq = in.number();
-            long fingerprint = in.number();
-            boolean lateFact = in.flag();
-            Decoder row = in.nested();
-            long place = place(cursor.gateway, seq);
-            if (seq <= cursor.takenSeq && !inherited.remove(place)) {
-                continue;
+        PackedRows rows = new PackedRows(packed);
+        rows.forEach(entry -> {
+            long place = place(cursor.gateway, entry.seq());
+            if (entry.seq() <= cursor.takenSeq && !inherited.remove(place)) {
+                return;
             }
-            long key = keyOf(fingerprint, row, cursor.gateway, isApart);
+            long key = keyOf(entry, cursor.gateway, isApart);
             if (matches.test(key)) {
-                matched.accept(row);
-            } else if (placeByFingerprint.putIfAbsent(key, place) != NONE || lateFact) {
-                straggle(keys.placed(Settlements.Row.read(row), cursor.gateway), key, place, cursor.completeMs, nowMs);
+                matched.accept(entry.row());
+            } else if (placeByFingerprint.putIfAbsent(key, place) != NONE || entry.isLateFact()) {
+                straggle(keys.placed(entry.unpack(), cursor.gateway), key, place, cursor.completeMs, nowMs);
             }
+        });
+        keep(new Batch(cursor.gateway, isApart, rows, cursor.completeMs, nowMs, historyEnd));
+    }
+
+    private void keep(Batch batch) {
+        if (batch.rows.size() > 0) {
+            batches.add(batch);
+            packedBytes += batch.rows.size();
         }
-        if (rows.length > 0) {
-            batches.add(new Batch(cursor.gateway, isApart, rows, cursor.completeMs, nowMs, historyEnd));
-        }
+    }
+
+    private Batch takeOldest() {
+        Batch batch = batches.remove();
+        packedBytes -= batch.rows.size();
+        return batch;
     }
 
     /** An inherited row that didn't come again has gone to the other side of a split. Returns whether there was one. */
@@ -157,42 +198,76 @@ final class WaitingRows {
         return placeByFingerprint.containsKey(keys.of(row));
     }
 
+    /** Whether its record would be matched with this row, and not with a duplicate of it. */
+    boolean isFirst(Straggler straggler) {
+        return placeByFingerprint.get(straggler.key) == straggler.place;
+    }
+
     /** Uses up a waiting row with this fingerprint, if there is one. */
     boolean match(long fingerprint) {
         long place = placeByFingerprint.remove(fingerprint);
-        Straggler straggler = place == NONE || stragglers.isEmpty() ? null : stragglers.remove(place);
+        Straggler straggler = place == NONE || stragglers.isEmpty() ? null : stragglers.get(place);
         if (straggler != null) {
-            straggler.gone = true;
+            remove(straggler);
         }
         return place != NONE;
     }
 
-    /** Makes stragglers of what is left of the batches that came by a time, once the scan has passed that time too. */
-    void age(long arrivedByMs, long scanned) {
-        if (placeByFingerprint.isEmpty()) {
-            batches.clear();
-        }
-        while (!batches.isEmpty()
-                && batches.getFirst().arrivedMs <= arrivedByMs
-                && batches.getFirst().historyEnd <= scanned) {
-            Batch batch = batches.remove();
-            for (Decoder in = new Decoder(batch.rows); in.remaining() > 0; ) {
-                long place = place(batch.gateway, in.number());
-                long fingerprint = in.number();
-                in.flag();
-                Decoder row = in.nested();
-                long key = keyOf(fingerprint, row, batch.gateway, batch.isApart);
-                if (placeByFingerprint.get(key) == place && !stragglers.containsKey(place)) {
-                    straggle(Settlements.Row.read(row), key, place, batch.afterMs, batch.arrivedMs);
-                }
-            }
+    private void remove(Straggler straggler) {
+        stragglers.remove(straggler.place);
+        straggler.gone = true;
+        parkedBytes -= straggler.parkedBytes;
+        if (++goneSinceIndexed > stragglers.size()) {
+            stragglersByOwner = null;
         }
     }
 
-    private void straggle(Settlements.Row row, long key, long place, long afterMs, long sinceMs) {
+    /**
+     * Makes stragglers of what is left of the batches that came by a time, once the scan has passed that time too.
+     *
+     * @param limit it takes no further batch once it has made so many
+     */
+    void age(long arrivedByMs, long scanned, int limit) {
+        if (placeByFingerprint.isEmpty()) {
+            batches.clear();
+            packedBytes = 0;
+        }
+        int before = toJudge.size();
+        while (!batches.isEmpty()
+                && batches.getFirst().arrivedMs <= arrivedByMs
+                && batches.getFirst().historyEnd <= scanned
+                && toJudge.size() - before < limit) {
+            Batch batch = takeOldest();
+            batch.rows.forEach(entry -> {
+                if (waitsPacked(entry, batch)) {
+                    long key = keyOf(entry, batch.gateway, batch.isApart);
+                    long place = place(batch.gateway, entry.seq());
+                    straggle(entry.unpack(), key, place, batch.afterMs, batch.arrivedMs).historyEnd = batch.historyEnd;
+                }
+            });
+        }
+    }
+
+    /** A batch stays until it is aged, which a scan that is behind puts off. So full ones give up the rows that have been matched. */
+    void repackIfFull() {
+        for (int left = packedBytes < MAX_PACKED_BYTES ? 0 : batches.size(); left > 0; left--) {
+            Batch batch = takeOldest();
+            keep(batch.with(batch.rows.only(entry -> waitsPacked(entry, batch))));
+        }
+    }
+
+    private boolean waitsPacked(PackedRows.Entry entry, Batch batch) {
+        long place = place(batch.gateway, entry.seq());
+        return placeByFingerprint.get(keyOf(entry, batch.gateway, batch.isApart)) == place
+                && !stragglers.containsKey(place);
+    }
+
+    private Straggler straggle(Settlements.Row row, long key, long place, long afterMs, long sinceMs) {
         Straggler straggler = new Straggler(row, key, place, afterMs, sinceMs);
         stragglers.put(place, straggler);
         toJudge.add(straggler);
+        index(straggler);
+        return straggler;
     }
 
     /** Every row that the feed had at this time is matched or a straggler, if it has been fetched. */
@@ -204,6 +279,11 @@ final class WaitingRows {
         return toJudge.stream().anyMatch(each -> !each.gone && which.test(each.row.movement()));
     }
 
+    int stragglers() {
+        return stragglers.size();
+    }
+
+    /** It counts those too that were matched since their last turn. */
     int queuedStragglers() {
         return toJudge.size();
     }
@@ -215,7 +295,7 @@ final class WaitingRows {
             return;
         }
         if (judge.test(next)) {
-            stragglers.remove(next.place);
+            remove(next);
             placeByFingerprint.remove(next.key, next.place);
         } else {
             toJudge.add(next);
@@ -226,22 +306,42 @@ final class WaitingRows {
         return Math.max(placeByFingerprint.size(), stragglers.size()) + inherited.size();
     }
 
-    /** A gateway has started a new feed, so no place in its old one can be read again. */
-    void leaveFeed(int gateway) {
-        age(Long.MAX_VALUE, Long.MAX_VALUE);
-        inherited.removeIf((long place) -> place >> SEQ_BITS == gateway);
-        park(Long.MAX_VALUE);
+    /** Inherited places don't count, or those of a feed that is down would keep another feed from being read. */
+    boolean isFull() {
+        return Math.max(placeByFingerprint.size(), toJudge.size()) >= MAX_ROWS || packedBytes >= MAX_PACKED_BYTES;
     }
 
-    private void park(long sinceByMs) {
+    /**
+     * A gateway has started a new feed, so no place in its old one can be read again.
+     *
+     * @return false if too many of its rows still wait to be saved whole
+     */
+    boolean leaveFeed(int gateway) {
+        age(Long.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE);
+        inherited.removeIf((long place) -> place >> SEQ_BITS == gateway);
+        return park(straggler -> straggler.place >> SEQ_BITS == gateway, MAX_LEFT_BYTES);
+    }
+
+    /** Returns whether there was room for all. */
+    private boolean park(Predicate<Straggler> which, int maxBytes) {
         for (Straggler straggler : toJudge) {
-            if (!straggler.gone && straggler.place > 0 && straggler.sinceMs <= sinceByMs) {
+            if (!straggler.gone && straggler.place > 0 && which.test(straggler)) {
+                if (parkedBytes >= maxBytes) {
+                    return false;
+                }
                 stragglers.remove(straggler.place);
                 placeByFingerprint.replace(straggler.key, straggler.place, --lastParked);
                 straggler.place = lastParked;
                 stragglers.put(lastParked, straggler);
+                countParked(straggler);
             }
         }
+        return true;
+    }
+
+    private void countParked(Straggler straggler) {
+        straggler.parkedBytes = straggler.row.toBytes().length;
+        parkedBytes += straggler.parkedBytes;
     }
 
     /** The position from which a new leader must read a feed to get back the rows that waited. */
@@ -254,9 +354,14 @@ final class WaitingRows {
                 .orElse(takenSeq);
     }
 
-    /** Saves only the places of recent rows, at about a byte each. */
+    /** Whether {@link #save} fits into a command. */
+    boolean canSave() {
+        return parkedBytes <= MAX_SAVED_BYTES && size() <= MAX_SAVED_PLACES;
+    }
+
+    /** Saves only the places of most rows, at about a byte each. */
     void save(Encoder out, long nowMs) {
-        park(nowMs - PARK_AFTER_MS);
+        park(straggler -> straggler.sinceMs <= nowMs - PARK_AFTER_MS, MAX_PARKED_BYTES);
         LongArrayList places = new LongArrayList(placeByFingerprint.values());
         places.addAll(inherited);
         places.addAll(stragglers.keySet());
@@ -281,7 +386,7 @@ final class WaitingRows {
         }
         for (Settlements.Row row : in.list(Settlements.Row::read)) {
             placeByFingerprint.putIfAbsent(keys.of(row), --lastParked);
-            straggle(row, keys.of(row), lastParked, Matching.NEVER, nowMs);
+            countParked(straggle(row, keys.of(row), lastParked, Matching.NEVER, nowMs));
         }
     }
 }

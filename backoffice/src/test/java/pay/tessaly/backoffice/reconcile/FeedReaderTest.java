@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Placement;
@@ -190,6 +192,45 @@ class FeedReaderTest {
         }
 
         assertThat(seen).containsExactly("1", "2", "3", "3 is the end");
+    }
+
+    /** Two rows are there from the start, and one answer in turn lacks the second. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anEndThatOnlyOneAnswerShowsIsNotBelieved(int cutAnswer) {
+        int[] answers = {0};
+        FeedReader reader = readerOf((afterSeq, _, then, _) ->
+                then.accept(LongStream.rangeClosed(afterSeq + 1, answers[0]++ == cutAnswer ? 1 : 2)
+                        .mapToObj(seq -> row(seq).next())
+                        .iterator()));
+        List<Long> ends = new ArrayList<>();
+
+        for (; loop.nowMs < 3000; loop.nowMs += 100) {
+            FeedSlice slice = reader.slice(0, 0);
+            if (slice.endAgeMs() != FeedSlice.NOT_AT_END) {
+                ends.add(slice.lastSeq());
+            }
+        }
+
+        assertThat(ends).containsOnly(2L);
+    }
+
+    @Test
+    void aPageOfLongTextsReachesAShardInPieces() {
+        var wordy = new Movement("op", Movement.Type.UNKNOWN, "", 0, "", "x".repeat(1000));
+        FeedReader reader = readerOf((afterSeq, _, then, _) -> then.accept(LongStream.rangeClosed(afterSeq + 1, 9000)
+                .mapToObj(seq -> new Settlements.Row(seq, wordy, ""))
+                .iterator()));
+        for (; loop.nowMs < 9000; loop.nowMs += 1000) {
+            reader.slice(0, 0);
+        }
+
+        for (long seq = 0; seq < 9000; ) {
+            FeedSlice slice = reader.slice(0, seq);
+            assertThat(slice.rows().length).isBetween(1, 3 << 20);
+            assertThat(slice.endAgeMs() != FeedSlice.NOT_AT_END).isEqualTo(slice.lastSeq() == 9000);
+            seq = slice.lastSeq();
+        }
     }
 
     @Test

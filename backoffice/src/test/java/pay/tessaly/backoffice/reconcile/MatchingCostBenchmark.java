@@ -14,6 +14,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.gateway.HttpSettlements;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.http.Headers;
@@ -33,13 +34,14 @@ import pay.tessaly.money.saga.Outcome;
 
 /**
  * One thread's CPU for each row, in the reader and in a shard's leader. It leaves out the network, the history file
- * and the garbage collector's threads. Run it with {@code mvn test -pl server -am -Dtest=MatchingCostBenchmark}.
+ * and the garbage collector's threads. Run it with {@code mvn test -pl backoffice -am -Dtest=MatchingCostBenchmark}.
  */
 class MatchingCostBenchmark {
     private static final int SECONDS = 60;
     private static final int WARM_SECONDS = 25;
     private static final int CHECKOUTS_PER_S = 2500;
     private static final int LEGS = 4;
+    private static final String HEADER = "seq,id,type,reference,parent,currency,amount,created_at\n";
     private static final References REFERENCES = new References("jgzoigr4my");
 
     private final ShardHistory history = new ListHistory();
@@ -85,17 +87,21 @@ class MatchingCostBenchmark {
     private static byte[] sort(byte[] page, long afterSeq) {
         Encoder rows = new Encoder();
         Encoder scratch = new Encoder();
-        new HttpSettlements((_, _, then) -> then.accept(new Response(200, Headers.NONE, page)), "key")
+        String text = new String(page, page.length - 300, 300, UTF_8);
+        byte[] lastRow = (HEADER + text.substring(text.lastIndexOf('\n', text.length() - 2) + 1)).getBytes(UTF_8);
+        HttpGateway.Endpoint gateway = (request, _, then) ->
+                then.accept(new Response(200, Headers.NONE, request.target().endsWith("limit=1") ? lastRow : page));
+        new HttpSettlements(gateway, "key", (_, task) -> task.run())
                 .read(
                         afterSeq,
-                        Integer.MAX_VALUE,
+                        CHECKOUTS_PER_S * LEGS,
                         read -> read.forEachRemaining(row -> {
                             if (HashRange.of(
                                             requireNonNull(REFERENCES.parse(row.reference()))
                                                     .owner(),
                                             1)
                                     == 0) {
-                                WaitingRows.pack(row, rows, scratch);
+                                PackedRows.pack(row, rows, scratch);
                             }
                         }),
                         _ -> {});
@@ -111,7 +117,7 @@ class MatchingCostBenchmark {
             apply(new CheckoutCommand.Submit(
                     "order-" + second + '-' + i, new Order("u-1093", "USD", "tok_4f2a", 900, false, legs)));
         }
-        StringBuilder csv = new StringBuilder("seq,id,type,reference,parent,currency,amount,created_at\n");
+        StringBuilder csv = new StringBuilder(HEADER);
         while (!calls.isEmpty()) {
             GatewayCall call = calls.remove();
             boolean capture = call.ref().kind() == OperationRef.Kind.CAPTURE;

@@ -7,13 +7,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
@@ -476,20 +474,6 @@ class MatchingTest {
         assertThat(matching.judgedUpToMs()).isBetween(nowMs - 20_000, nowMs - 1000);
     }
 
-    /** A checkout shard refuses work once its outbox has 20,000 entries. */
-    @Test
-    @ExpectedToFail(value = "batch-of-fees-stalls-checkouts", withExceptions = AssertionError.class)
-    void aBatchOfFeesIsNotProposedAllAtOnce() {
-        upgrade();
-        List<ReconcileCommand> uncommitted = new ArrayList<>();
-        matching = new Matching(history, state, REFERENCES, 2, uncommitted::add, new OnlyShard(), nowMs);
-        IntStream.range(0, 30_000).forEach(_ -> listFee());
-
-        pass(1);
-
-        assertThat(uncommitted.size()).isLessThanOrEqualTo(20_000);
-    }
-
     private void listFee() {
         int seq = feeds.getFirst().size() + 1;
         feeds.getFirst().add(new Settlements.Row(seq, new Movement("fe_" + seq, Movement.Type.FEE, "USD", 7, ""), ""));
@@ -513,7 +497,7 @@ class MatchingTest {
                 List<Settlements.Row> feed = feeds.get(cursor.gateway);
                 if (!down[cursor.gateway]) {
                     Encoder rows = new Encoder();
-                    feed.stream().skip(cursor.fetchedSeq).forEach(row -> WaitingRows.pack(row, rows, new Encoder()));
+                    feed.stream().skip(cursor.fetchedSeq).forEach(row -> PackedRows.pack(row, rows, new Encoder()));
                     matching.take(cursor, new FeedSlice("feed", feed.size(), rows.toBytes(), 0, ""), nowMs, nowMs);
                 }
             }

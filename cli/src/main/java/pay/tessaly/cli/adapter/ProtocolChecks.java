@@ -11,10 +11,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.gateway.FeedPage;
 import pay.tessaly.engine.gateway.HttpSettlements;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.json.Json;
@@ -166,7 +168,7 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
         });
         long wholeFrom = Math.max(0, seq[0] - FEED_PAGE);
         Breach.unless(
-                wholeFrom + page(wholeFrom, FEED_PAGE).size() >= seq[0],
+                wholeFrom + rowsInOneAnswer(wholeFrom, FEED_PAGE) >= seq[0],
                 () -> "the feed gave less than a full page before its end; nodes ask for " + FEED_PAGE + " rows");
         found.forEach(row ->
                 checkRow(row, Optional.ofNullable(due.remove(row.movement().id()))));
@@ -176,12 +178,12 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
     /** Shows the rows from one on, to the feed's end. Returns the number of the last. */
     long readFeed(long afterSeq, Consumer<Settlements.Row> each) {
         long seq = afterSeq;
-        List<Settlements.Row> page;
+        Page page;
         do {
             page = page(seq, FEED_PAGE);
-            seq += page.size();
-            page.forEach(each);
-        } while (page.size() == FEED_PAGE);
+            seq += page.rows.size();
+            page.rows.forEach(each);
+        } while (!page.isFinished || page.rows.size() == FEED_PAGE);
         return seq;
     }
 
@@ -198,12 +200,28 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
                                         row.movement().currency()))
                         .isPresent(),
                 () -> "the feed's %s is repeated, or differs from its operation".formatted(row));
-        Breach.unless(page(row.seq() - 1, 1).equals(List.of(row)), () -> "row " + row.seq() + " of the feed changed");
+        Breach.unless(rowsInOneAnswer(row.seq() - 1, 1) == 1, () -> "the feed gave more rows than its limit");
+        Breach.unless(
+                page(row.seq() - 1, 1).rows.equals(List.of(row)), () -> "row " + row.seq() + " of the feed changed");
     }
 
+    /** A page that isn't valid CSV shows nothing of the adapter's limits, and counts as full. */
+    private int rowsInOneAnswer(long afterSeq, int limit) {
+        FeedPage page = FeedPage.parse(
+                adapter.get(HttpSettlements.target(afterSeq, limit)).body(), afterSeq);
+        return page.isWhole() ? page.records().size() : limit;
+    }
+
+    /** @param isFinished false if its rest has yet to be read */
+    private record Page(List<Settlements.Row> rows, boolean isFinished) {}
+
     /** Read as a node reads it. */
-    private List<Settlements.Row> page(long afterSeq, int limit) {
-        Settlements feed = new HttpSettlements(adapter.endpoint(), adapter.key());
+    private Page page(long afterSeq, int limit) {
+        Settlements feed = new HttpSettlements(
+                adapter.endpoint(),
+                adapter.key(),
+                (delayMs, task) -> CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS)
+                        .execute(task));
         return Adapter.eventually("a page of the settlement feed", () -> {
             CompletableFuture<Optional<Iterator<Settlements.Row>>> answer = new CompletableFuture<>();
             feed.read(
@@ -211,17 +229,17 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
                     limit,
                     page -> answer.complete(Optional.of(page)),
                     _ -> answer.complete(Optional.empty()));
-            return answer.join().flatMap(ProtocolChecks::allOf);
+            return answer.join().map(ProtocolChecks::allOf);
         });
     }
 
-    private static Optional<List<Settlements.Row>> allOf(Iterator<Settlements.Row> rows) {
+    private static Page allOf(Iterator<Settlements.Row> rows) {
+        List<Settlements.Row> taken = new ArrayList<>();
         try {
-            List<Settlements.Row> page = new ArrayList<>();
-            rows.forEachRemaining(page::add);
-            return Optional.of(page);
+            rows.forEachRemaining(taken::add);
+            return new Page(taken, true);
         } catch (Settlements.Unfinished _) {
-            return Optional.empty();
+            return new Page(taken, false);
         } catch (MalformedException wrong) {
             throw new Breach("the feed can't be read: " + wrong.getMessage());
         }

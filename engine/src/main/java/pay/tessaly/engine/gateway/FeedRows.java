@@ -1,7 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.Locale;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Movement;
@@ -9,12 +9,50 @@ import pay.tessaly.money.reconcile.Movement;
 /** What a row of the feed means. Rows never change, so one that was refused would stop the feed for good. */
 public final class FeedRows {
     private static final long NOT_A_NUMBER = Long.MIN_VALUE;
-    private static final int MAX_ID_CHARS = 32;
+    private static final int MAX_ID_CHARS = 255;
     private static final int CURRENCY_CHARS = 3;
     private static final int MAX_SHOWN_CHARS = 64;
-    private static final Pattern TYPE_IN_DETAIL = Pattern.compile("type '([^']+)', amount '");
+    private static final int MAX_REFERENCE_CHARS = 200;
+    private static final int CURRENCY = FeedPage.COLUMNS.indexOf("currency");
+    private static final Pattern OWN_REFERENCE =
+            Pattern.compile("[0-9a-z-]{1,32}:[a-z]:[\\w.-]{1,64}:[\\w.-]{0,64}:[0-9]{1,9}");
 
     private FeedRows() {}
+
+    /** @param columns how many cells the header has */
+    static Settlements.Row row(long seq, String[] cells, int columns) {
+        if (cells.length != columns) {
+            return misfit(seq, cells, columns);
+        }
+        Movement movement = movement(cells[1], cells[2], cells[CURRENCY], cells[CURRENCY + 1], cells[4]);
+        boolean isOfForeignType = movement.type().isUnknown()
+                && isId(cells[1])
+                && !cells[2].isEmpty()
+                && Movement.Type.named(cells[2].strip().toLowerCase(Locale.ROOT)) == null;
+        return new Settlements.Row(seq, movement, cut(cells[3], MAX_REFERENCE_CHARS), isOfForeignType);
+    }
+
+    /** It books nothing. What it seems to say is kept for the operator who will judge it. */
+    private static Settlements.Row misfit(long seq, String[] cells, int columns) {
+        // The stray comma is most often in a text, and those come before the currency and the amount.
+        int currency = CURRENCY + cells.length - columns;
+        boolean hasMoney = currency > 1;
+        String line = String.join(",", cells).lines().findFirst().orElseThrow();
+        return new Settlements.Row(
+                seq,
+                unknown(
+                        cells.length > 1 ? cells[1].split("[,\r\n]", 2)[0] : "",
+                        hasMoney ? cells[currency] : "",
+                        hasMoney ? cells[currency + 1] : "",
+                        "its cells don't fit the header: " + cut(line, MAX_REFERENCE_CHARS)),
+                // While a call's row is here, nothing may conclude that the call made nothing.
+                OWN_REFERENCE
+                        .matcher(line)
+                        .results()
+                        .map(MatchResult::group)
+                        .findFirst()
+                        .orElse(""));
+    }
 
     /** A row with an unknown type, or with a cell that can't be right, gives {@link Movement.Type#UNKNOWN}. */
     public static Movement movement(String id, String typeName, String currency, String amountText, String parent) {
@@ -32,24 +70,17 @@ public final class FeedRows {
         }
         String detail = "type '%s', amount '%s', currency '%s', parent '%s'"
                 .formatted(shown(typeName), shown(amountText), shown(currency), shown(parent));
-        return unknown(id, currency, amountText, detail);
-    }
-
-    /** Whether all that is known to be wrong with a row is that the protocol lacks its type. Its cells fit, so its id is whole. */
-    static boolean isOfForeignType(Movement row) {
-        Matcher detail = TYPE_IN_DETAIL.matcher(row.detail());
-        return row.type().isUnknown()
-                && isId(row.id())
-                && detail.lookingAt()
-                && Movement.Type.named(detail.group(1).strip().toLowerCase(Locale.ROOT)) == null;
+        String tooLong = "id too long: %d characters, at most %d; ".formatted(id.length(), MAX_ID_CHARS);
+        return unknown(id, currency, amountText, id.length() > MAX_ID_CHARS ? tooLong + detail : detail);
     }
 
     /** It has the currency and the amount if both can be read. */
-    static Movement unknown(String id, String currency, String amountText, String detail) {
+    private static Movement unknown(String id, String currency, String amountText, String detail) {
         long amount = wholeNumber(amountText);
+        String kept = isId(id) ? id : shown(id);
         return isMoney(currency, amount, Movement.MAX_AMOUNT)
-                ? new Movement(shown(id), Movement.Type.UNKNOWN, currency.toUpperCase(Locale.ROOT), amount, "", detail)
-                : new Movement(shown(id), Movement.Type.UNKNOWN, "", 0, "", detail);
+                ? new Movement(kept, Movement.Type.UNKNOWN, currency.toUpperCase(Locale.ROOT), amount, "", detail)
+                : new Movement(kept, Movement.Type.UNKNOWN, "", 0, "", detail);
     }
 
     private static boolean isMoney(String currency, long amount, long max) {
@@ -68,7 +99,7 @@ public final class FeedRows {
         return !text.isEmpty() && text.length() <= MAX_ID_CHARS;
     }
 
-    static boolean isCurrency(String text) {
+    private static boolean isCurrency(String text) {
         boolean letters = text.length() == CURRENCY_CHARS;
         for (int i = 0; letters && i < CURRENCY_CHARS; i++) {
             letters = text.charAt(i) <= 'z' && Character.isLetter(text.charAt(i));
@@ -76,12 +107,12 @@ public final class FeedRows {
         return letters;
     }
 
-    private static String shown(String text) {
+    static String shown(String text) {
         return cut(text, MAX_SHOWN_CHARS);
     }
 
     /** Never inside a character: half of one would be read back from storage as another. */
-    static String cut(String text, int maxChars) {
+    private static String cut(String text, int maxChars) {
         if (text.length() <= maxChars) {
             return text;
         }

@@ -1,6 +1,8 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,7 @@ final class GatewayIdentity {
             int place,
             HttpGateway.Endpoint endpoint,
             String key,
+            HttpSettlements.Timer timer,
             FirstReference firstReference,
             BiConsumer<String, String> configure,
             Runnable changed) {
@@ -71,7 +74,8 @@ final class GatewayIdentity {
                     lastStatus = response.status();
                     then.accept(response);
                 }),
-                key);
+                key,
+                timer);
     }
 
     /** Any thread may ask. */
@@ -108,8 +112,33 @@ final class GatewayIdentity {
             if (++probes == SILENT_PROBES_FOR_OUTAGE) {
                 changed.run();
             }
-            feed.read(0, FIRST_ROWS, rows -> onPage(rows, settings), _ -> onFailure());
+            probe(settings, mark, reference);
         }
+    }
+
+    /** One request is enough to see what is on record. Anything else must be read with care, since it may go on record or stop the node. */
+    private void probe(Map<String, String> settings, @Nullable String mark, @Nullable String reference) {
+        Runnable readWithCare = () -> feed.read(0, FIRST_ROWS, rows -> onPage(rows, settings), _ -> onFailure());
+        if (mark == null || reference == null) {
+            readWithCare.run();
+            return;
+        }
+        feed.peek(
+                0,
+                FIRST_ROWS,
+                page -> {
+                    List<Settlements.Row> rows = new ArrayList<>();
+                    page.forEachRemaining(rows::add);
+                    if (!rows.isEmpty()
+                            && rows.getFirst().mark().equals(mark)
+                            && firstReference(rows.getFirst(), rows.listIterator(1))
+                                    .equals(reference)) {
+                        onPage(rows.iterator(), settings);
+                    } else {
+                        readWithCare.run();
+                    }
+                },
+                _ -> onFailure());
     }
 
     private void onPage(Iterator<Settlements.Row> rows, Map<String, String> settings) {

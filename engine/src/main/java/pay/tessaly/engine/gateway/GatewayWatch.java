@@ -51,6 +51,7 @@ public final class GatewayWatch {
                         place,
                         endpoints.get(place),
                         key,
+                        reactor.loop()::schedule,
                         new FirstReference(
                                 place, self, this::members, (name, value) -> configure(reactor, name, value)),
                         this::setOnce,

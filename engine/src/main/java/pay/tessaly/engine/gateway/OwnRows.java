@@ -72,7 +72,8 @@ final class OwnRows {
             return null;
         }
         deny(nowMs);
-        Movement due = all().filter(FeedRows::isOfForeignType)
+        Movement due = rows().filter(Settlements.Row::isOfForeignType)
+                .map(Settlements.Row::movement)
                 .filter(row -> !denials.containsKey(row.id()) || nowMs - denialsOf(row).firstMs >= FOREIGN_FOR_MS)
                 .findFirst()
                 .orElse(null);
@@ -97,21 +98,26 @@ final class OwnRows {
         return denialsOf(row).lastMs - denialsOf(row).firstMs;
     }
 
-    /** A late fact's row has its parent's reference, and another id. */
     private Stream<Movement> all() {
+        return rows().map(Settlements.Row::movement);
+    }
+
+    /** A late fact's row has its parent's reference, and another id. */
+    private Stream<Settlements.Row> rows() {
         if (!CallSafety.movesMoney(ref.kind())) {
             return Stream.empty();
         }
         String reference = dispatcher.feed().references().reference(ref);
         return dispatcher.feed().rowsOf(ref.owner()).stream()
                 .filter(row -> row.reference().equals(reference))
-                .map(Settlements.Row::movement)
-                .filter(row ->
-                        row.type().isUnknown() ? mayBeOwn(row) : !row.type().isLateFact());
+                .filter(row -> row.movement().type().isUnknown()
+                        ? mayBeOwn(row)
+                        : !row.movement().type().isLateFact());
     }
 
-    private boolean mayBeOwn(Movement unknown) {
-        if (deniedForMs(unknown) >= FOREIGN_FOR_MS && FeedRows.isOfForeignType(unknown)) {
+    private boolean mayBeOwn(Settlements.Row row) {
+        Movement unknown = row.movement();
+        if (deniedForMs(unknown) >= FOREIGN_FOR_MS && row.isOfForeignType()) {
             return false;
         }
         InFlightCall open = dispatcher.find(ref);

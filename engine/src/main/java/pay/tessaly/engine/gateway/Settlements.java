@@ -5,24 +5,52 @@ import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.reconcile.Movement;
 
 /** One gateway's own record of the money that it moved, as one reactor sees it. Rows count from 1 and never change. */
 public interface Settlements {
-    record Row(long seq, Movement movement, String reference) implements Encodable {
+    /** @param isOfForeignType whether all that is wrong with it is that the protocol lacks its type. Nodes pass that on since V0_5 */
+    record Row(long seq, Movement movement, String reference, boolean isOfForeignType) implements Encodable {
+        /** It is no row's seq. */
+        private static final int FIELDS_FOLLOW = 0;
+
+        private static final int FOREIGN_TYPE = 1;
+
+        public Row(long seq, Movement movement, String reference) {
+            this(seq, movement, reference, false);
+        }
+
         @Override
         public void write(Encoder out) {
+            if (isOfForeignType) {
+                TaggedFields.write(out.number(FIELDS_FOLLOW))
+                        .flag(FOREIGN_TYPE, true)
+                        .end();
+            }
             movement.write(out.number(seq));
             out.text(reference);
         }
 
         /** What names a feed that starts with this row. It is never empty, which stands for a feed with no row. */
         public String mark() {
-            return movement.id().isEmpty() ? movement.detail() : movement.id();
+            return movement.id().isEmpty() ? movement.detail() : FeedRows.shown(movement.id());
+        }
+
+        /** Reads no further than it needs. */
+        public static Movement movementIn(Decoder row) {
+            readFields(row);
+            row.number();
+            return Movement.read(row);
+        }
+
+        private static TaggedFields readFields(Decoder in) {
+            return in.skipIf(FIELDS_FOLLOW) ? TaggedFields.read(in, FOREIGN_TYPE) : TaggedFields.NONE;
         }
 
         public static Row read(Decoder in) {
-            return new Row(in.number(), Movement.read(in), in.text());
+            boolean isOfForeignType = readFields(in).flag(FOREIGN_TYPE);
+            return new Row(in.number(), Movement.read(in), in.text(), isOfForeignType);
         }
     }
 
@@ -36,11 +64,19 @@ public interface Settlements {
     }
 
     /**
-     * Reads the rows after a position; fewer than the limit means the end. It answers once, later, on the reactor, with
+     * Reads the rows after a position; fewer than the limit means that the gateway showed its end. It answers once, later, on the reactor, with
      * the rows or with why there are none. The rows can be taken on any thread, which may throw {@link MalformedException}
      * or {@link Unfinished}.
      */
     void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed);
+
+    /**
+     * Like {@link #read}, but with one request. The rows may stop early, and the last may be wrong, so they serve only a caller that
+     * checks them in another way. Taking them throws nothing.
+     */
+    default void peek(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        read(afterSeq, limit, then, failed);
+    }
 
     /**
      * Asks for the reference of a row's operation, which is empty if the gateway shows none. It answers once, on the reactor.

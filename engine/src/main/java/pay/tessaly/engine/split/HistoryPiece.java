@@ -10,6 +10,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.reconcile.TickedRows;
 import pay.tessaly.money.saga.Stored;
 
 /** The records in a stretch of a parent's history that its child needs. */
@@ -90,6 +91,7 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
             return switch (item.kind()) {
                 case Stored.HANDOVER -> HandoverPart.read(item).child() == query.child;
                 case Stored.BREAK, Stored.BREAK_INDEX -> true;
+                case Stored.TICKED_ROWS -> TickedRows.goesWith(item.key(), query.slice::contains);
                 case Stored.LATE_FACT ->
                     query.slice.contains(
                             LateFact.read(item.value().fork()).booked().subject());

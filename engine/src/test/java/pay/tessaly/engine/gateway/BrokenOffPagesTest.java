@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.engine.gateway.FeedReadingTest.HEADER;
 import static pay.tessaly.engine.gateway.FeedReadingTest.adapter;
 import static pay.tessaly.engine.gateway.FeedReadingTest.answering;
+import static pay.tessaly.engine.gateway.FeedReadingTest.feedAt;
 import static pay.tessaly.engine.gateway.FeedReadingTest.read;
 
 import java.util.ArrayList;
@@ -15,9 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 
 /** Answers of the feed that may have broken off, and the further reads that they need. */
@@ -56,7 +57,7 @@ class BrokenOffPagesTest {
                 List<Settlements.Row> read = new ArrayList<>();
                 boolean[] hasEnded = {false};
                 try {
-                    new HttpSettlements(feed, "key")
+                    feedAt(feed)
                             .read(
                                     0,
                                     limit,
@@ -90,16 +91,16 @@ class BrokenOffPagesTest {
         };
         List<Settlements.Row> read = new ArrayList<>();
 
-        new HttpSettlements(feed, "key").read(0, 10, page -> page.forEachRemaining(read::add), _ -> {});
+        feedAt(feed).read(0, 10, page -> page.forEachRemaining(read::add), _ -> {});
 
-        assertThat(read).hasSize(3);
-        assertThat(asked[0]).isEqualTo(2);
+        assertThat(read).hasSizeGreaterThan(3).allMatch(row -> row.movement().net() == -7);
     }
 
-    /** As under a rate limit that allows no burst, only the first request of each read is answered. */
+    /** As under a rate limit that allows no burst, a request is answered only if the reader has paused since the last. */
     @ParameterizedTest
-    @CsvSource({"false, false, 1", "true, false, 2", "false, true, 2", "true, true, 4"})
-    void aFeedThatRefusesEveryFurtherRequestIsReadToItsEnd(boolean isEndedByClose, boolean isAmountLast, int reads) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aFeedThatRefusesEveryRequestThatFollowsAnotherAtOnceIsReadToItsEnd(
+            boolean isEndedByClose, boolean isAmountLast) {
         String header = isAmountLast ? HEADER.replace(",created_at", "") : HEADER;
         List<String> rows = IntStream.rangeClosed(1, 3)
                 .mapToObj(seq -> seq + ",op,fee,,,USD,7" + (isAmountLast ? "\n" : ",t\n"))
@@ -114,41 +115,43 @@ class BrokenOffPagesTest {
                                         asked[0]++ == 0 ? 200 : 429,
                                         isEndedByClose ? Headers.of(Response.ENDED_BY_CLOSE, "true") : Headers.NONE,
                                         answer.bodyText().stripTrailing().getBytes(UTF_8)))),
-                "key");
+                "key",
+                (_, task) -> {
+                    asked[0] = 0;
+                    task.run();
+                });
         List<Settlements.Row> read = new ArrayList<>();
-        boolean[] hasEnded = {false};
 
-        for (int left = reads; left > 0; left--) {
-            asked[0] = 0;
-            try {
-                feed.read(
-                        read.size(),
-                        10,
-                        page -> {
-                            page.forEachRemaining(read::add);
-                            hasEnded[0] = true;
-                        },
-                        _ -> {});
-            } catch (Settlements.Unfinished _) {
-                // It is read again.
-            }
+        feed.read(0, 10, page -> page.forEachRemaining(read::add), _ -> {});
+
+        assertThat(read).hasSize(3).isEqualTo(read(header, rows, 0, 10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 7, 400})
+    void aPageThatTheAdapterHasCappedIsNotTheEnd(int cap) {
+        for (int count : List.of(1, cap - 1, cap, cap + 1, 3 * cap, 1000)) {
+            List<String> rows = IntStream.rangeClosed(1, count)
+                    .mapToObj(seq -> seq + ",op,fee,,,USD,7,t\n")
+                    .toList();
+            Settlements feed = feedAt((request, timeoutMs, then) -> {
+                String[] target = request.target().split("limit=", -1);
+                String capped = target[0] + "limit=" + Math.min(cap, Integer.parseInt(target[1]));
+                adapter(HEADER, rows).send(Request.get(capped, request.headers()), timeoutMs, then);
+            });
+
+            assertThat(FeedReadingTest.readToEnd(feed)).hasSize(count);
         }
-
-        assertThat(read).isEqualTo(read(header, rows, 0, 10));
-        assertThat(hasEnded[0]).isTrue();
     }
 
     @Test
-    @ExpectedToFail(value = "cut-first-row-books-the-feed-again", withExceptions = AssertionError.class)
     void aPageThatAProxyHasCutBetweenRowsAndGivenALengthIsNotTheEnd() {
         List<String> rows = List.of("1,a,fee,,,USD,5,t\n", "2,b,fee,,,USD,6,t\n");
         int[] asked = {0};
         List<Settlements.Row> read = new ArrayList<>();
 
-        new HttpSettlements(
-                        (request, timeoutMs, then) -> adapter(HEADER, rows.subList(0, asked[0]++ == 0 ? 1 : 2))
-                                .send(request, timeoutMs, then),
-                        "key")
+        feedAt((request, timeoutMs, then) -> adapter(HEADER, rows.subList(0, asked[0]++ == 0 ? 1 : 2))
+                        .send(request, timeoutMs, then))
                 .read(0, 10, page -> page.forEachRemaining(read::add), _ -> {});
 
         assertThat(read).hasSize(2);

@@ -13,17 +13,18 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.GatewayCall;
@@ -35,6 +36,11 @@ class FeedReadingTest {
 
     static HttpGateway.Endpoint answering(String body) {
         return (_, _, then) -> then.accept(new Response(200, Headers.NONE, body.getBytes(UTF_8)));
+    }
+
+    /** Its pauses take no time. */
+    static Settlements feedAt(HttpGateway.Endpoint endpoint) {
+        return new HttpSettlements(endpoint, "key", (_, task) -> task.run());
     }
 
     @Test
@@ -74,7 +80,7 @@ class FeedReadingTest {
             })
     void anOddPageIsNeverTakenForTheEndOfTheFeed(String page) {
         List<Iterator<Settlements.Row>> pages = new ArrayList<>();
-        new HttpSettlements(answering(page), "key").read(0, 10, pages::add, _ -> {});
+        feedAt(answering(page)).read(0, 10, pages::add, _ -> {});
 
         assertThatThrownBy(() -> pages.getFirst().forEachRemaining(_ -> {})).isInstanceOf(MalformedException.class);
     }
@@ -97,6 +103,7 @@ class FeedReadingTest {
             op                                | UNKNOWN             | 0
             op,fee,"cards,,USD,5              | UNKNOWN             | 0
             op,fee,"big" cards,,USD,5         | FEE                 | -5
+            op,fee,"5"" and 7" cards",,USD,5  | FEE                 | -5
             op,fee,5" cards,,USD,5            | FEE                 | -5
             op,bank_transfer,,,IDR,-2000000000000 | BANK_TRANSFER   | -2000000000000
             op,fee,,,IDR,2000000000000        | FEE                 | -2000000000000
@@ -223,7 +230,7 @@ class FeedReadingTest {
         String row = "%d,op,fee,,,USD,7,\"" + "Stra\u00dfe ".repeat(50) + "\nK\u00f6ln %d\"\n";
         String page = IntStream.rangeClosed(1, 20_000)
                 .mapToObj(seq -> row.formatted(seq, seq))
-                .collect(Collectors.joining());
+                .collect(Collectors.joining("|"));
         assertThat(rowsOf(page, 20_000)).hasSize(20_000);
     }
 
@@ -262,9 +269,23 @@ class FeedReadingTest {
     /** From an adapter that has these rows. */
     static List<Settlements.Row> read(String header, List<String> rows, int afterSeq, int limit) {
         List<Settlements.Row> read = new ArrayList<>();
-        new HttpSettlements(adapter(header, rows), "key")
-                .read(afterSeq, limit, page -> page.forEachRemaining(read::add), _ -> {});
+        feedAt(adapter(header, rows)).read(afterSeq, limit, page -> page.forEachRemaining(read::add), _ -> {});
         return read;
+    }
+
+    /** Reads on after a page that is unfinished, as a node does. */
+    static List<Settlements.Row> readToEnd(Settlements feed) {
+        List<Settlements.Row> read = new ArrayList<>();
+        for (int before = -1; read.size() > before; ) {
+            before = read.size();
+            try {
+                feed.read(before, 10_000, page -> page.forEachRemaining(read::add), Assertions::fail);
+                return read;
+            } catch (Settlements.Unfinished _) {
+                // It goes on from there.
+            }
+        }
+        throw new AssertionError("the feed stands at row " + read.size());
     }
 
     static HttpGateway.Endpoint adapter(String header, List<String> rows) {
@@ -280,37 +301,31 @@ class FeedReadingTest {
     /** It answers so many requests, and then no more. */
     private static Settlements tiring(List<String> rows, int answers) {
         int[] asked = {0};
-        return new HttpSettlements(
-                (request, timeoutMs, then) -> {
-                    if (++asked[0] > answers) {
-                        then.accept(new Response(429, Headers.NONE, new byte[0]));
-                    } else {
-                        adapter(HEADER, rows).send(request, timeoutMs, then);
-                    }
-                },
-                "key");
+        return feedAt((request, timeoutMs, then) -> {
+            if (++asked[0] > answers) {
+                then.accept(new Response(429, Headers.NONE, new byte[0]));
+            } else {
+                adapter(HEADER, rows).send(request, timeoutMs, then);
+            }
+        });
     }
 
-    /** In a text, the number is the next row's seq. Only a last row that leaves a doubt is asked for again. */
+    /** In a text, the number is the next row's seq. The last row is asked for again, and no other. */
     @ParameterizedTest
     @ValueSource(strings = {"USD,7,\"Shop\n%d, rue de Rivoli\"", "USD,7,\"\n%d,forged,fee,,,USD,9,t\"", ",,notice %d"})
     void aWellFormedPageCostsNoRequestForEachRow(String rest) {
         List<String> rows = IntStream.rangeClosed(1, 300)
                 .mapToObj(seq -> seq + ",op,fee,,," + rest.formatted(seq + 1) + '\n')
-                .collect(Collectors.toCollection(ArrayList::new));
+                .toList();
         List<Settlements.Row> read = new ArrayList<>();
 
-        tiring(rows, 2).read(0, 1000, page -> page.forEachRemaining(read::add), _ -> {});
-        assertThat(read).hasSize(300);
+        tiring(rows, 2).read(0, 300, page -> page.forEachRemaining(read::add), _ -> {});
 
-        read.clear();
-        rows.addAll(List.of("301,op,fee,,,USD,7,t\n", "302,op,fee,,,USD,7,t\n"));
-        tiring(rows, 1).read(0, 1000, page -> page.forEachRemaining(read::add), _ -> {});
-        assertThat(read).hasSize(302);
+        assertThat(read).hasSize(300);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4, 5, 20, 21})
+    @ValueSource(ints = {7, 8, 9, 20, 21})
     void aFurtherReadThatFailsKeepsTheSureRowsAndIsNotTheEnd(int answers) {
         List<String> rows = IntStream.rangeClosed(1, 20)
                 .mapToObj(seq -> "%d,op%d,fee,,,USD,7,Shop\n%d, rue de Rivoli\n".formatted(seq, seq, seq + 1))
@@ -347,7 +362,6 @@ class FeedReadingTest {
         assertThat(read(rows.subList(0, 1), 0, 10)).hasSize(1);
     }
 
-    /** Only a whole next row that isn't quoted, in the feed's very last row, can't be told from a true one. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void noTextStopsTheFeedOrHidesARowOrChangesItsMoney(boolean isQuoted) {
@@ -374,9 +388,8 @@ class FeedReadingTest {
             int count = random.nextInt(1, 6);
             List<String> rows = new ArrayList<>();
             for (int seq = 1; seq <= count; seq++) {
-                int choices = pieces.size() - (isQuoted || seq < count ? 0 : 1);
                 String[] texts = {"", "t"};
-                String text = random.ints(random.nextInt(6), 0, choices)
+                String text = random.ints(random.nextInt(6), 0, pieces.size())
                         .mapToObj(piece -> pieces.get(piece).replace("%d", Integer.toString(random.nextInt(7))))
                         .collect(Collectors.joining());
                 texts[random.nextInt(2)] = isQuoted ? '"' + text.replace("\"", "\"\"") + '"' : text;
@@ -385,9 +398,7 @@ class FeedReadingTest {
             int after = random.nextInt(count);
             int limit = random.nextInt(1, 7);
 
-            List<Settlements.Row> read = read(rows, after, limit).stream()
-                    .limit(isQuoted ? Long.MAX_VALUE : limit)
-                    .toList();
+            List<Settlements.Row> read = read(rows, after, limit);
 
             assertThat(read).as("%s after %d by %d", rows, after, limit).hasSize(Math.min(limit, count - after));
             for (Settlements.Row row : read) {
@@ -416,31 +427,47 @@ class FeedReadingTest {
                         HEADER + (request.target().endsWith("limit=1") ? "1,a,fee,,,USD,5,t\n" : page))
                 .send(request, timeoutMs, then);
 
-        assertThatThrownBy(() ->
-                        new HttpSettlements(feed, "key").read(0, 10, rows -> rows.forEachRemaining(_ -> {}), _ -> {}))
+        assertThatThrownBy(() -> feedAt(feed).read(0, 10, rows -> rows.forEachRemaining(_ -> {}), _ -> {}))
                 .isInstanceOf(MalformedException.class);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"t", "\"Acme\n12, High Street\"", "Acme\n12, High Street", "mugs, blue", "5\" mugs"})
+    @ValueSource(strings = {"t", "\"Acme\n12, High Street\"", "mugs, blue", "5\" mugs"})
     void usualTextsCostNoFurtherRequest(String text) {
-        String page = IntStream.range(1000, 1100)
+        List<String> rows = IntStream.rangeClosed(1, 100)
                 .mapToObj(seq -> seq + ",op,fee,,,USD,7," + text + '\n')
-                .collect(Collectors.joining());
-        List<String> asked = new ArrayList<>();
-        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> {
-            asked.add(request.target());
-            answering(HEADER + page).send(request, timeoutMs, then);
-        };
+                .toList();
+        List<Settlements.Row> read = new ArrayList<>();
 
-        new HttpSettlements(feed, "key")
-                .read(999, 100, rows -> assertThat(rows).toIterable().hasSize(100), _ -> {});
+        tiring(rows, 2).read(0, 100, page -> page.forEachRemaining(read::add), _ -> {});
 
-        assertThat(asked).hasSize(1);
+        assertThat(read).hasSize(100);
     }
 
     @Test
-    @ExpectedToFail(value = "unquoted-text-forges-a-row", withExceptions = AssertionError.class)
+    void aFeedWhoseEveryRowHasALineBreakThatIsNotQuotedCostsARequestForEach() {
+        List<String> rows = IntStream.rangeClosed(1, 1000)
+                .mapToObj(seq -> seq + ",op,fee,,,USD,7,Acme\nHigh Street\n")
+                .toList();
+
+        assertThat(readToEnd(tiring(rows, 1100)))
+                .hasSize(1000)
+                .allMatch(row -> row.movement().net() == -7);
+    }
+
+    @Test
+    void onlyARowThatLacksNothingButAKnownTypeIsOfAForeignOne() {
+        List<Settlements.Row> rows = rowsOf(
+                "1,a,it's a reserve,r,,USD,5,t\n|2,b,Capture,r,,USD,5,t\n|3,,reserve,r,,USD,5,t\n|4,d,reserve,r,USD,5,t\n",
+                10);
+
+        assertThat(rows).map(Settlements.Row::isOfForeignType).containsExactly(true, false, false, false);
+        assertThat(rows)
+                .allMatch(
+                        row -> Settlements.Row.read(new Decoder(row.toBytes())).equals(row));
+    }
+
+    @Test
     void noRowComesFromTheLastRowsUnquotedText() {
         assertThat(idsRead(List.of("1,a,fee,,,USD,7,Acme\n2,forged,fee,,,USD,9,t\n"), 10))
                 .containsExactly("a");
@@ -448,14 +475,19 @@ class FeedReadingTest {
 
     @Test
     void rowsBeyondTheLimitSpoilNone() {
-        assertThat(rowsOf("1,a,fee,,,USD,5,t\n2,b,fee,,,USD,6,t\n", 1))
-                .map(row -> row.movement().net())
-                .containsExactly(-5L, -6L);
+        List<String> rows = List.of("1,a,fee,,,USD,5,t\n", "2,b,fee,,,USD,6,t\n", "3,c,fee,,,USD,7,t\n");
+        Settlements heedless = feedAt((request, timeoutMs, then) ->
+                adapter(HEADER, rows).send(Request.get(request.target() + "000", request.headers()), timeoutMs, then));
+        List<Settlements.Row> read = new ArrayList<>();
+
+        heedless.read(0, 1, page -> page.forEachRemaining(read::add), _ -> {});
+        heedless.read(0, 2, page -> page.forEachRemaining(read::add), _ -> {});
+
+        assertThat(read).map(row -> row.movement().net()).containsExactly(-5L, -5L, -6L);
     }
 
-    /** Its last row has to vouch for the others, so it is cut twice. */
     @Test
-    void aLargePageIsCutOffTheReactorAndAnsweredOnIt() {
+    void aLargePageIsParsedOffTheReactorAndAnsweredOnIt() {
         List<String> rows = IntStream.rangeClosed(1, 5000)
                 .mapToObj(seq -> "%d,op,fee,,,USD,7,\"Shop\n%d,x,fee,,,USD,9,t\"\n".formatted(seq, seq + 1))
                 .toList();
@@ -463,13 +495,11 @@ class FeedReadingTest {
         ArrayDeque<Runnable> reactor = new ArrayDeque<>();
         List<Iterator<Settlements.Row>> pages = new ArrayList<>();
 
-        new HttpSettlements(adapter(HEADER, rows), "key", parser::add, reactor::add)
+        new HttpSettlements(adapter(HEADER, rows), "key", (_, task) -> task.run(), parser::add, reactor::add)
                 .read(0, 10_000, pages::add, _ -> {});
-        for (int turn = 0; turn < 2; turn++) {
-            parser.remove().run();
-            assertThat(pages).isEmpty();
-            reactor.remove().run();
-        }
+        parser.remove().run();
+        assertThat(pages).isEmpty();
+        reactor.remove().run();
 
         assertThat(pages.getFirst()).toIterable().hasSize(5000);
     }
@@ -493,8 +523,8 @@ class FeedReadingTest {
 
     @Test
     void aLongIdIsStoredAsItWasRead() {
-        Settlements.Row row =
-                rowsOf("1," + "x".repeat(63) + "😀,fee,,,USD,5,t\n", 10).getFirst();
+        Settlements.Row row = rowsOf("1," + "x".repeat(63) + "😀".repeat(100) + ",fee,,,USD,5,t\n", 10)
+                .getFirst();
         Encoder stored = new Encoder();
         row.write(stored);
 

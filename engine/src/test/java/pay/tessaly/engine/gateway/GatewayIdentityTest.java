@@ -40,9 +40,25 @@ class GatewayIdentityTest {
     }
 
     private GatewayIdentity identity(String node, String address, BiConsumer<String, String> configure) {
-        HttpGateway.Endpoint endpoint = (_, _, then) -> then.accept(answer);
+        HttpGateway.Endpoint endpoint = (request, timeoutMs, then) -> {
+            if (answer.status() == 200) {
+                List<String> rows =
+                        answer.bodyText().lines().skip(1).map(row -> row + '\n').toList();
+                FeedReadingTest.adapter(HEADER, rows).send(request, timeoutMs, then);
+            } else {
+                then.accept(answer);
+            }
+        };
         var firstReference = new FirstReference(0, node, () -> members, configure);
-        return new GatewayIdentity(clusterSettings(address), 0, endpoint, "key", firstReference, configure, () -> {});
+        return new GatewayIdentity(
+                clusterSettings(address),
+                0,
+                endpoint,
+                "key",
+                (_, task) -> task.run(),
+                firstReference,
+                configure,
+                () -> {});
     }
 
     private GatewayIdentity run(GatewayIdentity identity, Response given) {

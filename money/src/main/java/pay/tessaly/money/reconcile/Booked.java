@@ -92,7 +92,8 @@ public record Booked(Movement movement, String checkout, String seller) implemen
         return all;
     }
 
-    private static void forEachIn(Checkout checkout, Consumer<Booked> action) {
+    /** Lists what the checkout has moved so far, and its own record will list. */
+    public static void forEachIn(Checkout checkout, Consumer<Booked> action) {
         PerLeg legs = checkout.perLeg();
         for (int leg = 0; leg < checkout.order().legCount(); leg++) {
             // A leg that ended alone has a record of its own.

@@ -90,6 +90,9 @@ public sealed interface ReconcileCommand extends Encodable {
     /** Pairs an unknown row that was resolved before V0_4 with its failure. Only the leader proposes it, since V0_4. */
     record PairResolved(int number) implements ReconcileCommand {}
 
+    /** See {@link TickedRows}. Only the leader proposes it, since V0_5. */
+    record TickRows(List<TickedRows.Tick> ticks) implements ReconcileCommand {}
+
     /** It replaces the gateway's last one. */
     record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
@@ -115,6 +118,7 @@ public sealed interface ReconcileCommand extends Encodable {
             case Correct(Correction correction) -> correction.write(out.number(30));
             case StartSeries(int series) -> out.number(81).number(series);
             case PostAgain(Break resolved) -> resolved.write(out.number(33));
+            case TickRows(List<TickedRows.Tick> ticks) -> out.number(37).list(ticks, TickedRows.Tick::write);
             case Mended() -> out.number(31);
             case FailedElsewhere(Movement failure) -> failure.write(out.number(34));
             case Told(int lateFacts) -> out.number(35).number(lateFacts);
@@ -176,6 +180,7 @@ public sealed interface ReconcileCommand extends Encodable {
             case 34 -> new FailedElsewhere(Movement.read(in));
             case 35 -> new Told(in.count());
             case 36 -> new PairResolved(in.count());
+            case 37 -> new TickRows(in.list(TickedRows.Tick::read));
             case 81 -> new StartSeries(in.count());
             case 80 ->
                 new Reinstate(in.text(), in.list(Trace::read), in.list(BookRefund::read), in.list(from ->

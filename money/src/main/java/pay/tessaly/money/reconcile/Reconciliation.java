@@ -47,6 +47,7 @@ public final class Reconciliation implements Encodable {
     private boolean needsMending;
     private long matched;
     private long advances;
+    private long commandsApplied;
     private int lateFacts;
     private byte[] progress = new byte[0];
 
@@ -66,6 +67,7 @@ public final class Reconciliation implements Encodable {
     }
 
     public Reply apply(ReconcileCommand command, long nowMs) {
+        commandsApplied++;
         return switch (command) {
             case ReconcileCommand.Advance advance -> advance(advance, nowMs);
             case ReconcileCommand.TakeBack(Movement fact, OperationRef parent) -> book(fact, parent, nowMs);
@@ -105,6 +107,10 @@ public final class Reconciliation implements Encodable {
             }
             case ReconcileCommand.PostAgain(Break resolved) -> {
                 breaks.postAgain(resolved, nowMs);
+                yield Verdict.OK;
+            }
+            case ReconcileCommand.TickRows(List<TickedRows.Tick> ticks) -> {
+                new TickedRows(history).add(ticks);
                 yield Verdict.OK;
             }
             case ReconcileCommand.Mended() -> {
@@ -468,7 +474,12 @@ public final class Reconciliation implements Encodable {
         return advances;
     }
 
-    /** What the last of them saved, or nothing. */
+    /** It counts from when this replica was loaded, and is no part of the replicated state. */
+    public long commandsApplied() {
+        return commandsApplied;
+    }
+
+    /** What the last {@link ReconcileCommand.Advance} saved, or nothing. */
     public Decoder progress() {
         return new Decoder(progress);
     }

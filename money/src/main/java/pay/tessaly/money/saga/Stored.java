@@ -15,6 +15,7 @@ public final class Stored {
     public static final int BREAK = 11;
     public static final int BREAK_INDEX = 12;
     public static final int LATE_FACT_INDEX = 13;
+    public static final int TICKED_ROWS = 14;
     public static final int MARKER = 20;
     public static final int SEAL = 21;
     public static final int DAY_TOTALS = 22;

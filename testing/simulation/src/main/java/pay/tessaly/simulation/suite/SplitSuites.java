@@ -15,6 +15,7 @@ import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.legs.Marketplace;
 import pay.tessaly.simulation.payments.ExpiringHolds;
 import pay.tessaly.simulation.reconcile.Discrepancies;
+import pay.tessaly.simulation.reconcile.LongOpenCheckouts;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.scale.Operator;
 import pay.tessaly.simulation.split.BackupsMidSplit;
@@ -46,6 +47,14 @@ final class SplitSuites {
                                 world -> standard(world, Splitter.atRandom(world), new Operator(world))),
                         3),
                 new Listed(new Suite("split-books", SplitSuites::booksShape, SplitSuites::books), 2),
+                new Listed(
+                        new Suite(
+                                "split-open-rows",
+                                time -> oneShard(time)
+                                        .withLogSegmentBytes(1 << 20)
+                                        .withFaultyMs(20_000),
+                                SplitSuites::openRows),
+                        2),
                 new Listed(
                         new Suite(
                                 "split-upgrade",
@@ -149,6 +158,12 @@ final class SplitSuites {
 
     private static Shape booksShape(Timeline time) {
         return Shape.small(time).withFaultyMs(time.between(15_000, 90_000));
+    }
+
+    private static List<Scenario> openRows(World world) {
+        Scenario open = new LongOpenCheckouts(world);
+        return List.of(
+                open, new Faults(world), Splitter.atRandom(world), new Discrepancies(world), new ReplicasAgree(world));
     }
 
     private static List<Scenario> books(World world, Scenario... more) {

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.reconcile;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -10,9 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.http.Headers;
-import pay.tessaly.http.Response;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.simulation.world.FeedPages;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -127,13 +125,7 @@ class BreakResolutionTest {
     }
 
     private void serveOnly(String row) {
-        world.gateway()
-                .intercept(request -> request.target().startsWith("/v1/settlements")
-                        ? new Response(
-                                200,
-                                Headers.NONE,
-                                (request.target().contains("after=0&") ? HEADER + row : HEADER).getBytes(UTF_8))
-                        : null);
+        world.gateway().intercept(request -> FeedPages.of(HEADER + row, request));
         time.passMs(15_000);
     }
 

@@ -1,0 +1,174 @@
+package pay.tessaly.backoffice.reconcile;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.engine.extension.CopiedPositions;
+import pay.tessaly.money.reconcile.Booked;
+
+/** Scans a shard's history for the operations that it has made, and keeps those that have yet to meet their row. */
+final class WaitingRecords {
+    /** With so many, the scan stops. */
+    private static final int MAX_RECORDS = 20_000;
+
+    private static final int RECORDS_PER_TURN = 400;
+    private static final int MAX_MARKS = 32;
+
+    /** Where the history ended at some time. */
+    private record Mark(long atMs, long end) {}
+
+    interface Rows {
+        /** Returns whether the operation had a row that waited. */
+        boolean match(Booked operation, long key);
+    }
+
+    private final ShardHistory history;
+    private final MatchKeys keys;
+    private final Long2LongOpenHashMap positionByKey = new Long2LongOpenHashMap();
+    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    private long scanned;
+    private long judgedUpToMs = Matching.NEVER;
+
+    WaitingRecords(ShardHistory history, MatchKeys keys) {
+        this.history = history;
+        this.keys = keys;
+    }
+
+    /** Scans a few records. Returns whether more are ready. */
+    boolean scan(Rows rows) {
+        if (!canScan()) {
+            return false;
+        }
+        int[] left = {RECORDS_PER_TURN};
+        long end = history.end();
+        boolean valid = history.scan(scanned, item -> {
+            Booked.forEachIn(item, booked -> {
+                if (isOwn(booked)) {
+                    long key = keys.of(booked, item.key());
+                    if (!rows.match(booked, key)) {
+                        positionByKey.put(key, item.position());
+                    }
+                }
+            });
+            scanned = item.next();
+            return --left[0] > 0;
+        });
+        Invariant.check(valid, "reconciliation's position is one in the history");
+        if (left[0] > 0) {
+            scanned = end;
+        }
+        return canScan();
+    }
+
+    private boolean canScan() {
+        return scanned < history.end() && !isFull();
+    }
+
+    private boolean isOwn(Booked booked) {
+        return keys.books().ownership().owns(booked.subject());
+    }
+
+    /** The position of the next record to scan. */
+    long scanned() {
+        return scanned;
+    }
+
+    int size() {
+        return positionByKey.size();
+    }
+
+    boolean isFull() {
+        return size() >= MAX_RECORDS;
+    }
+
+    /** Uses up a waiting record with this key, if there is one. */
+    boolean match(long key) {
+        return positionByKey.remove(key) != 0;
+    }
+
+    /** Notes how far the history goes, so that a record's age can be told later. */
+    void mark(long nowMs) {
+        if (marks.size() < MAX_MARKS) {
+            marks.add(new Mark(nowMs, history.end()));
+        }
+    }
+
+    /**
+     * Gives up the records that were made by a time.
+     *
+     * @param limit the most that it gives
+     */
+    List<Booked> takeMadeBy(long timeMs, int limit) {
+        long provenBefore = marks.stream()
+                .filter(mark -> mark.atMs <= timeMs)
+                .mapToLong(Mark::end)
+                .max()
+                .orElse(0);
+        List<Booked> taken = new ArrayList<>();
+        long firstWaiting = scanned;
+        for (var each = positionByKey.long2LongEntrySet().fastIterator(); each.hasNext(); ) {
+            Long2LongMap.Entry waiting = each.next();
+            long key = waiting.getLongKey();
+            if (waiting.getLongValue() < provenBefore && taken.size() < limit) {
+                Predicate<Booked> hasKey = booked -> MatchKeys.isOf(booked.movement(), key);
+                taken.add(Booked.allOf(history.read(waiting.getLongValue())).stream()
+                        .filter(hasKey)
+                        .findFirst()
+                        .orElseThrow());
+                each.remove();
+            } else {
+                firstWaiting = Math.min(firstWaiting, waiting.getLongValue());
+            }
+        }
+        while (!marks.isEmpty() && marks.getFirst().end <= firstWaiting) {
+            judgedUpToMs = marks.remove().atMs;
+        }
+        return taken;
+    }
+
+    /** Every record from before this time is matched or given up. */
+    long judgedUpToMs() {
+        return judgedUpToMs;
+    }
+
+    void save(Encoder out) {
+        out.number(scanned).number(size());
+        Long2LongMaps.fastForEach(
+                positionByKey, each -> out.number(each.getLongKey()).number(scanned - each.getLongValue()));
+    }
+
+    void load(Decoder in) {
+        scanned = in.number();
+        for (int left = in.count(); left > 0; left--) {
+            long key = in.number();
+            long position = scanned - in.number();
+            if (keys.books().ownership().isWhole()
+                    || Booked.allOf(history.read(position)).stream().allMatch(this::isOwn)) {
+                positionByKey.put(key, position);
+            }
+        }
+    }
+
+    /** Writes what a parent has saved as its child's. Of the records that wait, it keeps those that the child has. */
+    static void translate(Decoder saved, CopiedPositions positions, Encoder out) {
+        record Waiting(long key, long position) {}
+        long scanned = saved.number();
+        long ownScanned = positions.firstFrom(scanned);
+        List<Waiting> latestFirst = new ArrayList<>(saved.list(in -> new Waiting(in.number(), scanned - in.number())));
+        latestFirst.sort(Comparator.comparingLong(Waiting::position).reversed());
+        List<Waiting> own = latestFirst.stream()
+                .map(each -> new Waiting(each.key, positions.of(each.position)))
+                .filter(each -> each.position != CopiedPositions.NOT_COPIED)
+                .toList();
+        out.number(ownScanned).list(own, (each, to) -> to.number(each.key).number(ownScanned - each.position));
+    }
+}

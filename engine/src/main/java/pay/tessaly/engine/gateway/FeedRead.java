@@ -1,0 +1,221 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.gateway.Settlements.Row;
+
+/**
+ * One read of the feed, which may take several requests. It never guesses where a row ends, or where the feed does.
+ *
+ * <ul>
+ *   <li>A text that isn't quoted can look like a row, a stray quote can swallow one, and an answer can break off. Any of these
+ *       puts the next seq out of order, unless it happens in a page's last record. So that record is asked for alone, and if
+ *       the gateway gives the same, it vouches for the whole page.
+ *   <li>A row that spoils its page is read alone too, so that HTTP says where it ends.
+ *   <li>A short page may be the gateway's cap. It ends the feed only if it is empty, or the gateway has served a longer one.
+ * </ul>
+ */
+final class FeedRead {
+    /** A read that has needed so many requests hands over what it has, unless it is a short one. */
+    private static final int MANY_REQUESTS = 32;
+
+    private static final int SHORT_READ_ROWS = 100;
+
+    /** Where pages come from. Each call answers once, on the reactor. */
+    interface Source {
+        /** @param isFurther whether the read has had an answer already, which is lost if this one fails */
+        void fetch(long afterSeq, int limit, boolean isFurther, Consumer<Answer> then, Consumer<String> failed);
+
+        /** Notes that a page had this many rows, and returns whether one has had more. */
+        boolean hasServedMoreThan(int rows);
+    }
+
+    record Answer(byte[] csv, FeedPage page) {
+        /** An answer without one may have broken off in its last cell. */
+        boolean endsWithLineBreak() {
+            return csv[csv.length - 1] == '\n' || csv[csv.length - 1] == '\r';
+        }
+    }
+
+    private final Source source;
+    private final long afterSeq;
+    private final int limit;
+    private final Consumer<Iterator<Row>> then;
+    private final Consumer<String> failed;
+    private final List<String[]> sure = new ArrayList<>();
+    private int columns;
+    private int requests;
+
+    /** It starts again at 1 after a spoiled page, and doubles, so that many bad rows don't each cost a full page. */
+    private long pageRows;
+
+    FeedRead(Source source, long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+        this.source = source;
+        this.afterSeq = afterSeq;
+        this.limit = limit;
+        this.then = then;
+        this.failed = failed;
+        pageRows = limit;
+    }
+
+    void readOn() {
+        int wanted = (int) Math.min(pageRows, limit - sure.size());
+        if (wanted == 0) {
+            handOver(null);
+        } else if (requests >= MANY_REQUESTS && limit > SHORT_READ_ROWS && !sure.isEmpty()) {
+            interrupt("its pages are short, or not valid CSV");
+        } else if (wanted == 1) {
+            readAlone(nextSeq(), this::takeAlone);
+        } else {
+            fetch(nextSeq(), wanted, answer -> takePage(answer.page, wanted));
+        }
+    }
+
+    private long nextSeq() {
+        return afterSeq + sure.size() + 1;
+    }
+
+    private void takePage(FeedPage page, int wanted) {
+        int count = Math.min(page.records().size(), wanted);
+        boolean isEnd = page.isWhole() && (source.hasServedMoreThan(count) || count == 0) && count < wanted;
+        pageRows = page.isWhole() ? 2L * wanted : 1;
+        takeVouched(page.records().subList(0, count), 1, isEnd);
+    }
+
+    /** Takes the records up to the last that the gateway gives alone too. After each that it doesn't, it steps back twice as far. */
+    private void takeVouched(List<String[]> records, int step, boolean isEnd) {
+        if (records.isEmpty()) {
+            goOn(isEnd);
+            return;
+        }
+        readAlone(nextSeq() + records.size() - 1, row -> {
+            if (Arrays.equals(row.cells, records.getLast())) {
+                sure.addAll(records);
+                goOn(isEnd);
+            } else {
+                pageRows = 1;
+                takeVouched(records.subList(0, Math.max(0, records.size() - step)), 2 * step, false);
+            }
+        });
+    }
+
+    private void goOn(boolean isEnd) {
+        if (isEnd) {
+            handOver(null);
+        } else {
+            readOn();
+        }
+    }
+
+    /** @param cells null if the feed has no such row */
+    private record Alone(String @Nullable [] cells, boolean isValid, boolean mayBeCut) {}
+
+    private void takeAlone(Alone row) {
+        String[] cells = row.cells;
+        if (cells == null) {
+            handOver(null);
+            return;
+        }
+        Runnable take = () -> {
+            if (FeedPage.hasSeq(cells, nextSeq())) {
+                sure.add(cells);
+                pageRows = row.isValid ? 2 : 1;
+                readOn();
+            } else {
+                refuse("row " + nextSeq() + ": its seq is out of order");
+            }
+        };
+        if (!row.mayBeCut) {
+            take.run();
+            return;
+        }
+        readAlone(nextSeq(), again -> {
+            if (Arrays.equals(again.cells, cells)) {
+                take.run();
+            } else {
+                interrupt("row " + nextSeq() + " is cut short, or differs from one read to the next");
+            }
+        });
+    }
+
+    private void readAlone(long seq, Consumer<Alone> taker) {
+        fetch(seq, 1, answer -> {
+            List<String[]> records = answer.page.records();
+            Supplier<Alone> asOneRow =
+                    () -> new Alone(FeedPage.parseOneRow(answer.csv, seq), false, !answer.endsWithLineBreak());
+            if (records.size() > 1) {
+                // Either the row's text looks like a row, or the adapter heeds no limit and the next row is really
+                // there.
+                fetch(seq + 1, 1, next -> {
+                    boolean isThere = !next.page.records().isEmpty()
+                            && Arrays.equals(next.page.records().getFirst(), records.get(1));
+                    taker.accept(isThere ? new Alone(records.getFirst(), true, false) : asOneRow.get());
+                });
+            } else if (answer.page.isWhole()) {
+                taker.accept(
+                        new Alone(records.isEmpty() ? null : records.getFirst(), true, !answer.endsWithLineBreak()));
+            } else {
+                taker.accept(asOneRow.get());
+            }
+        });
+    }
+
+    private void fetch(long firstSeq, int rows, Consumer<Answer> taker) {
+        source.fetch(
+                firstSeq - 1,
+                rows,
+                requests++ > 0,
+                answer -> {
+                    if (answer.page.hasHeader()) {
+                        columns = answer.page.columns();
+                        taker.accept(answer);
+                    } else {
+                        refuse("the header doesn't start with " + String.join(",", FeedPage.COLUMNS));
+                    }
+                },
+                this::interrupt);
+    }
+
+    private void refuse(String why) {
+        handOver(() -> new MalformedException(why));
+    }
+
+    private void interrupt(String why) {
+        if (sure.isEmpty()) {
+            failed.accept(why);
+        } else {
+            handOver(() -> new Settlements.Unfinished(why));
+        }
+    }
+
+    /** @param afterRows what is thrown after the last row, unless the feed or the limit ends there */
+    private void handOver(@Nullable Supplier<RuntimeException> afterRows) {
+        then.accept(new Iterator<>() {
+            private int taken;
+
+            @Override
+            public boolean hasNext() {
+                if (taken == sure.size() && afterRows != null) {
+                    throw afterRows.get();
+                }
+                return taken < sure.size();
+            }
+
+            @Override
+            public Row next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                String[] cells = sure.get(taken++);
+                return FeedRows.row(afterSeq + taken, cells, columns);
+            }
+        });
+    }
+}
