@@ -1,5 +1,6 @@
 package pay.tessaly.api.finance;
 
+import pay.tessaly.money.saga.Origin;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -46,7 +47,8 @@ public record HoldRoutes(boolean forAll) {
     }
 
     private void release(Exchange exchange) {
-        var release = new FinanceCommand.ReleaseHold(seller(exchange), id(exchange));
+        Origin origin = Origin.by(exchange.keyName()).readableAt(exchange.placement().featureLevel());
+        var release = new FinanceCommand.ReleaseHold(seller(exchange), id(exchange), origin);
         RestoreHolds.requireBooked(exchange, release.seller(), release.id(), () -> write(exchange, release));
     }
 
@@ -113,6 +115,11 @@ public record HoldRoutes(boolean forAll) {
         json.writeStringProperty("reason", hold.reason())
                 .writeStringProperty("key", hold.keyName())
                 .writeStringProperty("created_at", Json.time(hold.createdAtMs()));
+        Hold.Release release = hold.release();
+        if (release != null && !release.equals(Hold.Release.UNRECORDED)) {
+            Json.optional(json, "released_by", release.keyName());
+            json.writeStringProperty("released_at", Json.time(release.atMs()));
+        }
     }
 
     private String seller(Exchange exchange) {

@@ -1,5 +1,6 @@
 package pay.tessaly.api.finance;
 
+import pay.tessaly.money.journal.Adjustment;
 import static pay.tessaly.api.finance.Csv.text;
 
 import pay.tessaly.api.Views;
@@ -10,11 +11,11 @@ import pay.tessaly.money.journal.PostedEntry;
 /** Entries as CSV, with a row for each posting. */
 final class JournalCsv {
     static final String COLUMNS =
-            "posted_at,entry,kind,seller,checkout,reference,gateway_operation,currency,account,debit,credit\r\n";
+            "posted_at,entry,kind,seller,checkout,reference,gateway_operation,currency,account,debit,credit,reason,key\r\n";
 
     private JournalCsv() {}
 
-    static void append(int ledgerShard, long position, PostedEntry posted, StringBuilder csv) {
+    static void append(int ledgerShard, long position, PostedEntry posted, boolean majorUnits, StringBuilder csv) {
         Entry entry = posted.entry();
         String shared = String.join(
                 ",",
@@ -26,13 +27,16 @@ final class JournalCsv {
                 text(entry.transfer()),
                 text(entry.operation()),
                 entry.currency());
+        Adjustment adjustment = entry.adjustment();
+        String note = adjustment == null ? "," : text(adjustment.reason()) + ',' + text(adjustment.keyName());
+        int decimals = Csv.decimals(entry.currency(), majorUnits);
         for (Entry.Posting posting : entry.postings()) {
             csv.append(String.join(
                             ",",
                             shared,
                             posting.account().nameFor(entry.seller()),
-                            Long.toString(posting.debit()),
-                            Long.toString(posting.credit())))
+                            Csv.amount(posting.debit(), decimals),
+                            Csv.amount(posting.credit(), decimals), note))
                     .append("\r\n");
         }
     }

@@ -81,6 +81,7 @@ public final class JournalExport {
         int parts = target.whole("parts", 1, MAX_LIMIT, 1);
         int part = target.whole("part", 0, parts - 1, 0);
         boolean csv = Ledgers.isSecond(target, "format", "json", "csv");
+        boolean major = Csv.wantsMajorUnits(target, csv);
         int limit = target.whole("limit", 1, csv ? Ledgers.MAX_LIMIT : MAX_LIMIT, DEFAULT_LIMIT);
         List<Shard> shards = exchange.placement().shards(ShardKinds.LEDGER);
         Span timesMs = Times.period(target);
@@ -91,7 +92,7 @@ public final class JournalExport {
                 timesMs.to(),
                 closed -> pager.read(page -> {
                     if (csv) {
-                        showCsv(exchange, page);
+                        showCsv(exchange, page, major);
                     } else {
                         new JournalExport(exchange, pauses, page).show(closed);
                     }
@@ -99,10 +100,10 @@ public final class JournalExport {
     }
 
     /** The pages, one after another, make one file: only the first has the column names. */
-    private static void showCsv(Exchange exchange, FeedPager.Page<Found> page) {
+    private static void showCsv(Exchange exchange, FeedPager.Page<Found> page, boolean majorUnits) {
         String after = exchange.target().parameter("after");
         StringBuilder rows = new StringBuilder(after == null || after.isEmpty() ? JournalCsv.COLUMNS : "");
-        page.items().forEach(each -> JournalCsv.append(each.ledgerShard, each.row.position(), each.row.posted(), rows));
+        page.items().forEach(each -> JournalCsv.append(each.ledgerShard, each.row.position(), each.row.posted(), majorUnits, rows));
         exchange.respond(Csv.page(rows, page.more() ? page.next().text(exchange.placement()) : ""));
     }
 

@@ -51,10 +51,7 @@ public final class StatementRoutes {
         String seller = exchange.id(3, "seller");
         Span timesMs = Times.period(target);
         boolean csv = Ledgers.isSecond(target, "format", "json", "csv");
-        boolean major = Ledgers.isSecond(target, "amounts", "minor", "major");
-        if (major && !csv) {
-            throw Problem.invalid("amounts", "may be major only with format=csv");
-        }
+        boolean major = Csv.wantsMajorUnits(target, csv);
         long[] spans = Cursor.ofPage(exchange, 4).positions();
         var query = new LedgerQuery.StatementPage(
                 seller,

@@ -1,5 +1,7 @@
 package pay.tessaly.api.finance;
 
+import pay.tessaly.money.journal.Account;
+import static pay.tessaly.api.finance.Csv.amount;
 import static java.util.stream.Collectors.joining;
 import static pay.tessaly.api.finance.Csv.text;
 import static pay.tessaly.money.journal.Account.IN_TRANSIT;
@@ -62,12 +64,12 @@ record StatementView(
 
     /** The pages, one after another, make one file: only the first has the column names. */
     Response csv(boolean majorUnits) {
-        int decimals = majorUnits ? Currencies.MINOR_DIGITS.getOrDefault(query.currency(), 0) : 0;
+        int decimals = Csv.decimals(query.currency(), majorUnits);
         StringBuilder csv = new StringBuilder();
         if (query.whole().equals(Span.UNSET)) {
             csv.append(COLUMNS).append(balanceRow(!query.newestFirst(), decimals));
         }
-        lines().forEach(line -> csv.append(row(line, decimals)));
+        lines().stream().filter(line -> concernsSeller(line.placed.entry())).forEach(line -> csv.append(row(line, decimals)));
         String next = next();
         if (next.isEmpty()) {
             csv.append(balanceRow(query.newestFirst(), decimals));
@@ -80,8 +82,16 @@ record StatementView(
                 + endOfRow(opening ? page.opening() : page.closing(), decimals);
     }
 
+    /** The file is for handing to the seller. What the platform moves between its own accounts is only filed under their id. */
+    private static boolean concernsSeller(Entry entry) {
+        return (entry.adjustment() == null && !entry.kind().isAboutBreak()) || entry.changeOf(PAYABLE) != 0;
+    }
+
+    /** Amount, fee and tax are signed changes. The first less the others is what the entry adds to payable and pending together. */
     private String row(Line line, int decimals) {
         Entry entry = line.placed.entry();
+        long fee = entry.changeOf(Account.FEES);
+        long tax = entry.changeOf(Account.TAX);
         Adjustment adjustment = entry.adjustment();
         return String.join(
                         ",",
@@ -93,9 +103,9 @@ record StatementView(
                         text(entry.operation()),
                         text(adjustment == null ? "" : adjustment.reason()),
                         entry.currency(),
-                        amount(BigInteger.valueOf(entry.split().amount()), decimals),
-                        amount(BigInteger.valueOf(entry.split().fee()), decimals),
-                        amount(BigInteger.valueOf(entry.split().tax()), decimals),
+                        amount(entry.changeOf(PAYABLE) + entry.changeOf(PENDING) + fee + tax, decimals),
+                        amount(fee, decimals),
+                        amount(tax, decimals),
                         amount(line.change, decimals))
                 + endOfRow(line.after, decimals);
     }
@@ -104,10 +114,6 @@ record StatementView(
         return Stream.of(PAYABLE, IN_TRANSIT, PENDING)
                 .map(account -> amount(totals.balance(account), decimals))
                 .collect(joining(",", ",", "\r\n"));
-    }
-
-    private static String amount(BigInteger minorUnits, int decimals) {
-        return new BigDecimal(minorUnits, decimals).toPlainString();
     }
 
     private List<Line> lines() {

@@ -40,6 +40,7 @@ calls:
       - {name: from, in: query, description: 'The first UTC day, or a time.', schema: {type: string}}
       - {name: to, in: query, description: 'The last UTC day, or a time to stop before.', schema: {type: string}}
       - {name: format, in: query, schema: {type: string, enum: [json, csv]}}
+      - {name: amounts, in: query, description: "With `major`, CSV has 12.50 for 1250 cents.", schema: {type: string, enum: [minor, major]}}
       - {name: limit, in: query, description: 'At most 1,000 for CSV.', schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
       - {name: parts, in: query, description: How many readers share the journal., schema: {type: integer, minimum: 1}}
       - {name: part, in: query, description: 'Which of them this is, from 0.', schema: {type: integer, minimum: 0}}

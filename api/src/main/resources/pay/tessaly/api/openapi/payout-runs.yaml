@@ -179,6 +179,7 @@ schemas:
       reason: {$ref: Reason}
   Hold:
     type: object
+    description: The key that placed it is `key`. One that a version before 0.5 released lacks `released_by` and `released_at`.
     required: [id, status, reason, key, created_at]
     properties:
       id: {$ref: Id}
@@ -187,6 +188,8 @@ schemas:
       reason: {$ref: Reason}
       key: {$ref: KeyName}
       created_at: {$ref: Time}
+      released_by: {$ref: KeyName}
+      released_at: {$ref: Time}
   Holds:
     type: object
     required: [holds]

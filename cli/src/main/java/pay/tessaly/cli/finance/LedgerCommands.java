@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 public final class LedgerCommands extends RemoteCommand {
     private static final String SELLER = "The seller's id.";
     private static final String ID = "An id that you choose.";
+    private static final String AMOUNTS = "With --csv: minor, the default, or major, which has 12.50 for 1250 cents.";
 
     @Command(description = "A seller's entries with running balances. With --json, a line for each page.")
     void statement(
@@ -34,11 +35,12 @@ public final class LedgerCommands extends RemoteCommand {
             @Option(names = "--to", paramLabel = "DATE", description = "The last UTC day, or a time to stop before.")
                     @Nullable
                     String to,
-            @Option(names = "--csv", description = "Print one CSV file instead.") boolean csv)
+            @Option(names = "--csv", description = "Print one CSV file instead.") boolean csv,
+            @Option(names = "--amounts", paramLabel = "UNITS", description = AMOUNTS) @Nullable String amounts)
             throws InterruptedException {
         remote().pages(
                         path("/v1/sellers/{}/statement", seller),
-                        fields("currency", currency, "from", from, "to", to, "format", csv ? "csv" : "json"),
+                        fields("currency", currency, "from", from, "to", to, "format", csv ? "csv" : "json", "amounts", amounts),
                         csv ? page -> OUT.print(page.text()) : this::printStatement);
     }
 
@@ -76,7 +78,8 @@ public final class LedgerCommands extends RemoteCommand {
                     @Nullable
                     String to,
             @Option(names = "--csv", description = "Print one CSV file instead, with a row for each posting.")
-                    boolean csv)
+                    boolean csv,
+            @Option(names = "--amounts", paramLabel = "UNITS", description = AMOUNTS) @Nullable String amounts)
             throws InterruptedException {
         Consumer<Reply> print = csv
                 ? page -> OUT.print(page.text())
@@ -85,7 +88,7 @@ public final class LedgerCommands extends RemoteCommand {
                         .valueStream()
                         .map(entry -> entry + "\n")
                         .collect(joining()));
-        remote().pages("/v1/journal", fields("from", from, "to", to, "format", csv ? "csv" : "json"), print);
+        remote().pages("/v1/journal", fields("from", from, "to", to, "format", csv ? "csv" : "json", "amounts", amounts), print);
     }
 
     @Command(description = "The sellers whose payable balance is below zero.")

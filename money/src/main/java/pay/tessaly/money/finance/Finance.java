@@ -25,6 +25,7 @@ public final class Finance implements Encodable {
     public static final int HOME = 0;
 
     private final Notices notices = new Notices();
+    private final Supplier<FeatureLevel> level;
     private final Holds holds;
     private final Sweeps sweeps;
     private final Runs runs;
@@ -40,6 +41,7 @@ public final class Finance implements Encodable {
             Journal journal,
             Predicate<String> isUsed,
             Payer payer) {
+        this.level = level;
         holds = new Holds(history, notices);
         sweeps = new Sweeps(history, level, journal, isUsed, payer, holds);
         runs = new Runs(history, notices);
@@ -56,7 +58,7 @@ public final class Finance implements Encodable {
             case FinanceCommand.Remit remit -> remittances.remit(remit, true, nowMs);
             case FinanceCommand.RemitIfHeld(FinanceCommand.Remit remit) -> remittances.remit(remit, false, nowMs);
             case FinanceCommand.PlaceHold place -> holds.place(place, nowMs);
-            case FinanceCommand.ReleaseHold(String seller, String id) -> holds.release(seller, id);
+            case FinanceCommand.ReleaseHold release -> holds.release(release, nowMs, level.get());
             case FinanceCommand.CopyHold(Hold hold) -> holds.merge(hold);
             case FinanceCommand.StartRun(String id, Terms terms) -> runs.start(id, terms, "", nowMs);
             case FinanceCommand.CancelRun(String id) -> runs.cancel(id);

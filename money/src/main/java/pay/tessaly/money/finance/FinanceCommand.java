@@ -1,5 +1,6 @@
 package pay.tessaly.money.finance;
 
+import pay.tessaly.money.saga.Origin;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -47,9 +48,19 @@ public sealed interface FinanceCommand extends Encodable {
 
     record PlaceHold(String seller, String id, String reason, String keyName) implements FinanceCommand {}
 
-    record ReleaseHold(String seller, String id) implements FinanceCommand {}
+    record ReleaseHold(String seller, String id, Origin origin) implements FinanceCommand {
+        private static ReleaseHold readTerms(Decoder in) {
+            Origin origin = Origin.readIfKnown(in);
+            return new ReleaseHold(in.text(), in.text(), origin);
+        }
+    }
 
-    record CopyHold(Hold hold) implements FinanceCommand {}
+    record CopyHold(Hold hold) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return hold.since();
+        }
+    }
 
     record StartRun(String id, Terms terms) implements FinanceCommand {}
 
@@ -100,8 +111,8 @@ public sealed interface FinanceCommand extends Encodable {
             case RemitIfHeld(Remit asked) -> asked.writeTerms(out.number(16));
             case PlaceHold(String seller, String id, String reason, String keyName) ->
                 out.number(2).text(seller).text(id).text(reason).text(keyName);
-            case ReleaseHold(String seller, String id) ->
-                out.number(3).text(seller).text(id);
+            case ReleaseHold(String seller, String id, Origin origin) ->
+                origin.writeIfKnown(out.number(3)).text(seller).text(id);
             case CopyHold(Hold hold) -> hold.write(out.number(4));
             case StartRun(String id, Terms terms) -> terms.write(out.number(5).text(id));
             case CancelRun(String id) -> out.number(6).text(id);
@@ -131,7 +142,7 @@ public sealed interface FinanceCommand extends Encodable {
             case 0 -> new Adjust(Entry.read(in));
             case 1 -> Remit.readTerms(in);
             case 2 -> new PlaceHold(in.text(), in.text(), in.text(), in.text());
-            case 3 -> new ReleaseHold(in.text(), in.text());
+            case 3 -> ReleaseHold.readTerms(in);
             case 4 -> new CopyHold(Hold.read(in));
             case 5 -> new StartRun(in.text(), Terms.read(in));
             case 6 -> new CancelRun(in.text());

@@ -1,5 +1,6 @@
 package pay.tessaly.money.finance;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -51,15 +52,18 @@ public final class Holds implements Encodable {
         if (on(asked.seller()).size() >= MAX_PER_SELLER || notices.isFull()) {
             return Verdict.TOO_MANY_OPEN;
         }
-        return change(new Hold(asked.seller(), asked.id(), asked.reason(), asked.keyName(), nowMs, false));
+        return change(new Hold(asked.seller(), asked.id(), asked.reason(), asked.keyName(), nowMs, null));
     }
 
-    Reply release(String seller, String id) {
-        Hold known = find(seller, id);
+    Reply release(FinanceCommand.ReleaseHold asked, long nowMs, FeatureLevel level) {
+        Hold known = find(asked.seller(), asked.id());
         if (known == null) {
             return Verdict.NOT_FOUND;
         }
-        return known.released() ? Reply.of(known) : change(known.release());
+        Hold.Release release = level.atLeast(FeatureLevel.V0_5)
+                ? new Hold.Release(asked.origin().requester().key(), Math.max(known.createdAtMs(), nowMs))
+                : Hold.Release.UNRECORDED;
+        return known.released() ? Reply.of(known) : change(known.with(release));
     }
 
     private Reply change(Hold hold) {

@@ -14,6 +14,10 @@ public record Origin(GatewayNumber gateway, Requester requester) {
     private static final int ACTOR = 3;
     public static final int LAST_TAG = ACTOR;
 
+    public static Origin by(String key) {
+        return new Origin(GatewayNumber.BY_HASH, Requester.of(key, ""));
+    }
+
     /** What a cluster may send, or a shard may keep, at this level. */
     public Origin readableAt(FeatureLevel level) {
         return level.atLeast(FeatureLevel.V0_5) ? this : UNKNOWN;

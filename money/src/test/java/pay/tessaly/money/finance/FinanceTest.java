@@ -1,5 +1,6 @@
 package pay.tessaly.money.finance;
 
+import pay.tessaly.money.saga.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -132,7 +133,7 @@ class FinanceTest {
         assertThat(progress().examined()).isZero();
 
         apply(
-                new ReleaseHold(Hold.ALL_SELLERS, "h"),
+                new ReleaseHold(Hold.ALL_SELLERS, "h", Origin.UNKNOWN),
                 new Advance("r", 0, 1),
                 new StopSweep("r"),
                 new Advance("r", 1, 5));
@@ -146,16 +147,34 @@ class FinanceTest {
     @Test
     void lateCommandsNeitherReviveAnOldHoldNorLiftANewOne() {
         var first = new PlaceHold("s", "first", "why", "key");
-        apply(first, new ReleaseHold("s", "first"), first);
+        apply(first, new ReleaseHold("s", "first", Origin.UNKNOWN), first);
         assertThat(finance().holds().stop("s")).isFalse();
 
-        apply(new PlaceHold("s", "second", "why", "key"), new ReleaseHold("s", "first"));
+        apply(new PlaceHold("s", "second", "why", "key"), new ReleaseHold("s", "first", Origin.UNKNOWN));
         assertThat(finance().holds().stop("s")).isTrue();
         assertThat(List.of("s1", "s.", "r")).noneMatch(finance().holds()::stop);
 
-        Hold onAll = new Hold(Hold.ALL_SELLERS, "h", "why", "key", 1, false);
-        apply(new CopyHold(onAll.release()), new CopyHold(onAll));
+        Hold onAll = new Hold(Hold.ALL_SELLERS, "h", "why", "key", 1, null);
+        apply(new CopyHold(onAll.with(Hold.Release.UNRECORDED)), new CopyHold(onAll));
         assertThat(finance().holds().stopAll()).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_4", "V0_5"})
+    void aHoldKeepsWhoReleasedItFirstAndWhen(FeatureLevel level) {
+        desk.ledger().upgrade(level);
+        apply(new PlaceHold(Hold.ALL_SELLERS, "h", "why", "ann"));
+        long releasedAtMs = desk.nowMs + 5000;
+        for (String key : List.of("bob", "eve")) {
+            desk.nowMs += 5000;
+            apply(new ReleaseHold(Hold.ALL_SELLERS, "h", Origin.by(key)));
+        }
+
+        Hold hold = finance().holds().find(Hold.ALL_SELLERS, "h");
+        assertThat(hold.keyName()).isEqualTo("ann");
+        assertThat(hold.release())
+                .isEqualTo(level == FeatureLevel.V0_5 ? new Hold.Release("bob", releasedAtMs) : Hold.Release.UNRECORDED);
+        assertThat(finance().notices().after(1)).containsExactly(new CopyHold(hold));
     }
 
     @Test
