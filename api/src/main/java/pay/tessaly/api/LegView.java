@@ -20,6 +20,7 @@ public final class LegView {
         Split terms = legs.terms(leg);
         if (terms != null) {
             Views.split(terms, json.writeObjectPropertyStart("capture"));
+            Json.optional(json, "id", legs.captureId(leg));
             json.writeEndObject();
         }
         if (legs.state(leg).hasEnded()) {

@@ -90,7 +90,7 @@ public final class Problem extends RuntimeException {
                 new Problem(
                         409,
                         "leg_already_captured",
-                        "the leg's capture was asked for, and can't be changed; refund it instead");
+                        "the leg has its one capture, which can't be changed or added to; refund it instead");
             case LEG_ALREADY_CANCELED ->
                 new Problem(409, "leg_already_canceled", "the leg was canceled, or its hold has expired");
             case EXCEEDS_LEG ->

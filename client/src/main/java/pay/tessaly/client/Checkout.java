@@ -55,7 +55,8 @@ public record Checkout(
     }
 
     /** What a leg that is captured alone is captured for. */
-    public record Capture(long amount, long fee, long tax) {}
+    public record Capture(
+            long amount, long fee, long tax, @Nullable String id) {}
 
     /** @param reason why a leg that ended alone was canceled */
     public record Leg(

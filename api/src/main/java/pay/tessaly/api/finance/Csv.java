@@ -1,14 +1,14 @@
 package pay.tessaly.api.finance;
 
-import pay.tessaly.money.journal.Currencies;
-import pay.tessaly.api.Problem;
-import pay.tessaly.api.Target;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Target;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.journal.Currencies;
 
 /** What the answers in CSV share. */
 final class Csv {

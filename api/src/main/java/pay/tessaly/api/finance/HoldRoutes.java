@@ -1,6 +1,5 @@
 package pay.tessaly.api.finance;
 
-import pay.tessaly.money.saga.Origin;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,6 +16,7 @@ import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Hold;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Origin;
 import tools.jackson.core.JsonGenerator;
 
 /** Holds on payouts. The calls for one seller and for all differ only in their path. */
@@ -47,7 +47,8 @@ public record HoldRoutes(boolean forAll) {
     }
 
     private void release(Exchange exchange) {
-        Origin origin = Origin.by(exchange.keyName()).readableAt(exchange.placement().featureLevel());
+        Origin origin =
+                Origin.by(exchange.keyName()).readableAt(exchange.placement().featureLevel());
         var release = new FinanceCommand.ReleaseHold(seller(exchange), id(exchange), origin);
         RestoreHolds.requireBooked(exchange, release.seller(), release.id(), () -> write(exchange, release));
     }

@@ -1,10 +1,10 @@
 package pay.tessaly.api.finance;
 
-import pay.tessaly.money.journal.Adjustment;
 import static pay.tessaly.api.finance.Csv.text;
 
 import pay.tessaly.api.Views;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.journal.Adjustment;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.PostedEntry;
 
@@ -36,7 +36,8 @@ final class JournalCsv {
                             shared,
                             posting.account().nameFor(entry.seller()),
                             Csv.amount(posting.debit(), decimals),
-                            Csv.amount(posting.credit(), decimals), note))
+                            Csv.amount(posting.credit(), decimals),
+                            note))
                     .append("\r\n");
         }
     }

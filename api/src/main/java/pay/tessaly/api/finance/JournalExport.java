@@ -103,7 +103,9 @@ public final class JournalExport {
     private static void showCsv(Exchange exchange, FeedPager.Page<Found> page, boolean majorUnits) {
         String after = exchange.target().parameter("after");
         StringBuilder rows = new StringBuilder(after == null || after.isEmpty() ? JournalCsv.COLUMNS : "");
-        page.items().forEach(each -> JournalCsv.append(each.ledgerShard, each.row.position(), each.row.posted(), majorUnits, rows));
+        page.items()
+                .forEach(each ->
+                        JournalCsv.append(each.ledgerShard, each.row.position(), each.row.posted(), majorUnits, rows));
         exchange.respond(Csv.page(rows, page.more() ? page.next().text(exchange.placement()) : ""));
     }
 

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
-import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Target;

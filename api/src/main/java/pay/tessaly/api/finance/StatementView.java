@@ -1,14 +1,12 @@
 package pay.tessaly.api.finance;
 
-import pay.tessaly.money.journal.Account;
-import static pay.tessaly.api.finance.Csv.amount;
 import static java.util.stream.Collectors.joining;
+import static pay.tessaly.api.finance.Csv.amount;
 import static pay.tessaly.api.finance.Csv.text;
 import static pay.tessaly.money.journal.Account.IN_TRANSIT;
 import static pay.tessaly.money.journal.Account.PAYABLE;
 import static pay.tessaly.money.journal.Account.PENDING;
 
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +16,8 @@ import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Adjustment;
-import pay.tessaly.money.journal.Currencies;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Totals;
@@ -69,7 +67,9 @@ record StatementView(
         if (query.whole().equals(Span.UNSET)) {
             csv.append(COLUMNS).append(balanceRow(!query.newestFirst(), decimals));
         }
-        lines().stream().filter(line -> concernsSeller(line.placed.entry())).forEach(line -> csv.append(row(line, decimals)));
+        lines().stream()
+                .filter(line -> concernsSeller(line.placed.entry()))
+                .forEach(line -> csv.append(row(line, decimals)));
         String next = next();
         if (next.isEmpty()) {
             csv.append(balanceRow(query.newestFirst(), decimals));

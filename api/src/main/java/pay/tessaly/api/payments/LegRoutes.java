@@ -14,7 +14,7 @@ import pay.tessaly.money.journal.Split;
 /** Captures and cancels one leg of a manual checkout. */
 public final class LegRoutes {
     private static final String LEG = "/v1/checkouts/{id}/legs/{seller}";
-    private static final Set<String> TERMS = Set.of("amount", "fee", "tax");
+    private static final Set<String> TERMS = Set.of("id", "amount", "fee", "tax");
 
     public static final List<Route> ALL = List.of(
             new Route("POST", LEG + "/capture", Access.CHECKOUT, LegRoutes::capture),
@@ -27,6 +27,7 @@ public final class LegRoutes {
         SagaCall<Checkout> call = about(exchange, seller);
         call.requireRoom();
         LegTerms terms = exchange.request().body().length == 0 ? LegTerms.WHOLE : terms(exchange.body(TERMS));
+        exchange.requireLevel(terms.since());
         call.write(new CheckoutCommand.CaptureLeg(exchange.target().segment(3), seller, terms));
     }
 
@@ -34,7 +35,8 @@ public final class LegRoutes {
         return new LegTerms(
                 body.whole("amount", 1, Split.MAX_AMOUNT, LegTerms.UNSET),
                 body.whole("fee", 0, Split.MAX_AMOUNT, LegTerms.UNSET),
-                body.whole("tax", 0, Split.MAX_AMOUNT, LegTerms.UNSET));
+                body.whole("tax", 0, Split.MAX_AMOUNT, LegTerms.UNSET),
+                body.has("id") ? body.id("id") : "");
     }
 
     private static void cancel(Exchange exchange) {

@@ -20,14 +20,20 @@ schemas:
     type: object
     description: None may exceed the leg's own. The amount defaults to the leg's, and fee and tax to their share of it.
     properties:
+      id: {$ref: CaptureId}
       amount: {$ref: Amount}
       fee: {$ref: Part}
       tax: {$ref: Part}
+  CaptureId:
+    type: string
+    pattern: '^[A-Za-z0-9_.-]{1,64}$'
+    description: Your name for the capture, such as its parcel's number. A second capture of the leg under another name gets 409, even with the same terms.
   LegCapture:
     type: object
     description: What a leg that is captured alone is captured for. Its sale and refunds go by these.
     required: [amount, fee, tax]
     properties:
+      id: {$ref: CaptureId}
       amount: {$ref: Amount}
       fee: {$ref: Part}
       tax: {$ref: Part}

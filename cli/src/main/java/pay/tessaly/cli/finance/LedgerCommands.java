@@ -40,7 +40,17 @@ public final class LedgerCommands extends RemoteCommand {
             throws InterruptedException {
         remote().pages(
                         path("/v1/sellers/{}/statement", seller),
-                        fields("currency", currency, "from", from, "to", to, "format", csv ? "csv" : "json", "amounts", amounts),
+                        fields(
+                                "currency",
+                                currency,
+                                "from",
+                                from,
+                                "to",
+                                to,
+                                "format",
+                                csv ? "csv" : "json",
+                                "amounts",
+                                amounts),
                         csv ? page -> OUT.print(page.text()) : this::printStatement);
     }
 
@@ -88,7 +98,10 @@ public final class LedgerCommands extends RemoteCommand {
                         .valueStream()
                         .map(entry -> entry + "\n")
                         .collect(joining()));
-        remote().pages("/v1/journal", fields("from", from, "to", to, "format", csv ? "csv" : "json", "amounts", amounts), print);
+        remote().pages(
+                        "/v1/journal",
+                        fields("from", from, "to", to, "format", csv ? "csv" : "json", "amounts", amounts),
+                        print);
     }
 
     @Command(description = "The sellers whose payable balance is below zero.")

@@ -176,6 +176,12 @@ public final class CheckoutCommands extends PaymentCommand {
 
         @Option(names = "--tax", paramLabel = "MINOR_UNITS", description = "Default: its share of the amount.")
         private @Nullable Long tax;
+
+        @Option(
+                names = "--capture-id",
+                paramLabel = "ID",
+                description = "Such as the parcel's number. A capture under another is refused.")
+        private @Nullable String id;
     }
 
     @Command(
@@ -187,7 +193,7 @@ public final class CheckoutCommands extends PaymentCommand {
             @Mixin Patience patience)
             throws InterruptedException {
         if (leg != null) {
-            String terms = new LegTerms(leg.amount, leg.fee, leg.tax).toJson();
+            String terms = new LegTerms(leg.amount, leg.fee, leg.tax, leg.id).toJson();
             expectLeg(
                     remote().callAndAwaitLeg(id, leg.seller, "/capture", terms, patience.afterWrite()),
                     leg.seller,

@@ -72,7 +72,7 @@ public record OneOrder(Shop shop, Connection connection, String order) {
 
     private void ship() throws TessalyException, InterruptedException {
         for (Parcel sent : List.of(new Parcel(BOOKS, 4000), new Parcel(MUGS, 1500))) {
-            Checkout.Leg leg = shop.shipped(order, sent);
+            Checkout.Leg leg = shop.shipped(order, "parcel-of-" + sent.seller(), sent);
             tell(
                     sent.seller() + (sent.total() == leg.amount() ? " ships" : " ships half"),
                     leg.status(),

@@ -57,9 +57,14 @@ public record Shop(Tessaly pay) {
         return pay.resumeCheckout(order, Wait.untilAuthorized(PATIENCE));
     }
 
-    /** @param sent what the seller really sends, which may be less than was ordered */
-    public Checkout.Leg shipped(String order, Parcel sent) throws TessalyException, InterruptedException {
-        return pay.captureLeg(order, sent.seller, LegTerms.reducedTo(sent.total()), Wait.untilFinal(PATIENCE))
+    /**
+     * @param tracking names the capture, so that a second parcel is refused and doesn't pass for paid
+     * @param sent what the seller really sends, which may be less than was ordered
+     */
+    public Checkout.Leg shipped(String order, String tracking, Parcel sent)
+            throws TessalyException, InterruptedException {
+        return pay.captureLeg(
+                        order, sent.seller, LegTerms.reducedTo(sent.total()).named(tracking), Wait.untilFinal(PATIENCE))
                 .leg(sent.seller);
     }
 

@@ -243,7 +243,7 @@ public final class CheckoutSteps implements Encodable {
                 }
                 yield perLeg == null
                         ? GatewayCall.PLAIN
-                        : new GatewayCall.OneLeg(LegTerms.label(sold(leg).split()));
+                        : new GatewayCall.OneLeg(LegTerms.label(sold(leg).split(), perLeg.captureId(leg)));
             }
             case VOID, REVERSAL ->
                 new GatewayCall.Undoing(

@@ -1,21 +1,39 @@
 package pay.tessaly.money.checkout;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
 
-/** How much of a leg its client asks to capture. Any of the three may be {@link #UNSET}. */
-public record LegTerms(long amount, long fee, long tax) implements Encodable {
+/**
+ * How much of a leg its client asks to capture. Any of the three numbers may be {@link #UNSET}.
+ *
+ * @param id the client's name for this capture, or empty. It tells a repeat from another parcel of the same amount
+ */
+public record LegTerms(long amount, long fee, long tax, String id) implements Encodable {
     public static final long UNSET = -1;
     public static final LegTerms WHOLE = new LegTerms(UNSET, UNSET, UNSET);
 
     private static final String PER_LEG = "per_leg:";
-    private static final Pattern LABEL = Pattern.compile(PER_LEG + "([0-9]{1,12}):([0-9]{1,12}):([0-9]{1,12})");
+    private static final Pattern LABEL =
+            Pattern.compile(PER_LEG + "([0-9]{1,12}):([0-9]{1,12}):([0-9]{1,12})(?::(.{1,64}))?");
+    private static final int ID = 1;
+
+    public LegTerms(long amount, long fee, long tax) {
+        this(amount, fee, tax, "");
+    }
+
+    public FeatureLevel since() {
+        return id.isEmpty() ? FeatureLevel.V0_3 : FeatureLevel.V0_5;
+    }
 
     /** The amount defaults to the leg's, and fee and tax to their share of it. Null if the result is no part of the leg. */
     @Nullable
@@ -33,8 +51,8 @@ public record LegTerms(long amount, long fee, long tax) implements Encodable {
     }
 
     /** What the gateway keeps with the capture, so that a restored cluster can book it as it was booked before. */
-    static String label(Split split) {
-        return PER_LEG + split.amount() + ':' + split.fee() + ':' + split.tax();
+    static String label(Split split, String id) {
+        return PER_LEG + split.amount() + ':' + split.fee() + ':' + split.tax() + (id.isEmpty() ? "" : ':' + id);
     }
 
     /** Null for the label of any other capture. */
@@ -42,16 +60,25 @@ public record LegTerms(long amount, long fee, long tax) implements Encodable {
         Matcher parts = LABEL.matcher(label);
         return parts.matches()
                 ? new LegTerms(
-                        Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)), Long.parseLong(parts.group(3)))
+                        Long.parseLong(parts.group(1)),
+                        Long.parseLong(parts.group(2)),
+                        Long.parseLong(parts.group(3)),
+                        requireNonNullElse(parts.group(4), ""))
                 : null;
     }
 
+    /** Only at the end of a command. */
     @Override
     public void write(Encoder out) {
         out.number(amount - UNSET).number(fee - UNSET).number(tax - UNSET);
+        TaggedFields.writeIfAny(out).text(ID, id).end();
     }
 
     static LegTerms read(Decoder in) {
-        return new LegTerms(in.number() + UNSET, in.number() + UNSET, in.number() + UNSET);
+        return new LegTerms(
+                in.number() + UNSET,
+                in.number() + UNSET,
+                in.number() + UNSET,
+                TaggedFields.readIfAny(in, ID).text(ID));
     }
 }

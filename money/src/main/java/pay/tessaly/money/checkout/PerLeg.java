@@ -11,6 +11,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
 import pay.tessaly.money.journal.Split;
@@ -42,6 +43,8 @@ public final class PerLeg implements Encodable {
 
     /** The reason of the void that frees what a completed checkout didn't capture. It is no sign of undoing. */
     public static final String LEGS_ENDED = LEGS + "ended";
+
+    private static final int CAPTURE_ID = 1;
 
     public enum State {
         WAITING,
@@ -80,6 +83,7 @@ public final class PerLeg implements Encodable {
         @Nullable
         Split terms;
 
+        String captureId = "";
         long endedAtMs;
     }
 
@@ -101,13 +105,17 @@ public final class PerLeg implements Encodable {
         if (terms == null) {
             return Verdict.EXCEEDS_LEG;
         }
+        String id = context.level().atLeast(FeatureLevel.V0_5) ? asked.id() : "";
         if (!checkout.awaitsCallOn(seller)) {
             PerLeg known = checkout.perLeg();
-            return known != null && terms.equals(known.terms(leg)) ? Verdict.OK : whyNot(checkout, leg);
+            return known != null && terms.equals(known.terms(leg)) && id.equals(known.captureId(leg))
+                    ? Verdict.OK
+                    : whyNot(checkout, leg);
         }
         Leg shipped = of(checkout).legs.get(leg);
         shipped.state = State.CAPTURING;
         shipped.terms = terms;
+        shipped.captureId = id;
         checkout.advance(context);
         return Verdict.OK;
     }
@@ -239,6 +247,11 @@ public final class PerLeg implements Encodable {
         return legs.get(leg).terms;
     }
 
+    /** See {@link LegTerms#id}. */
+    public String captureId(int leg) {
+        return legs.get(leg).captureId;
+    }
+
     /** For a leg that has ended. */
     public long endedAtMs(int leg) {
         return legs.get(leg).endedAtMs;
@@ -257,6 +270,7 @@ public final class PerLeg implements Encodable {
     @Override
     public void write(Encoder out) {
         out.list(legs, (leg, to) -> {
+            TaggedFields.writeIfAny(to).text(CAPTURE_ID, leg.captureId).end();
             to.choice(leg.state).number(leg.endedAtMs).flag(leg.terms != null);
             if (leg.terms != null) {
                 leg.terms.write(to);
@@ -267,6 +281,7 @@ public final class PerLeg implements Encodable {
     static PerLeg read(Decoder in) {
         return new PerLeg(in.list(from -> {
             Leg leg = new Leg();
+            leg.captureId = TaggedFields.readIfAny(from, CAPTURE_ID).text(CAPTURE_ID);
             leg.state = from.choice(State.ALL);
             leg.endedAtMs = from.number();
             leg.terms = from.flag() ? Split.read(from) : null;

@@ -1,6 +1,5 @@
 package pay.tessaly.money.finance;
 
-import pay.tessaly.money.saga.Origin;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -8,6 +7,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Verdict;
 
 /** Everything that can change {@link Finance}. Each may arrive twice, or late. */

@@ -14,8 +14,13 @@ import pay.tessaly.base.TaggedFields;
  * @param keyName of the key that placed it
  * @param release null while it is active
  */
-public record Hold(String seller, String id, String reason, String keyName, long createdAtMs, @Nullable Release release)
-        implements Encodable {
+public record Hold(
+        String seller,
+        String id,
+        String reason,
+        String keyName,
+        long createdAtMs,
+        @Nullable Release release) implements Encodable {
     public static final String ALL_SELLERS = "";
 
     private static final int RELEASED_BY = 1;
@@ -41,7 +46,10 @@ public record Hold(String seller, String id, String reason, String keyName, long
     @Override
     public void write(Encoder out) {
         if (release != null) {
-            TaggedFields.writeIfAny(out).text(RELEASED_BY, release.keyName).number(RELEASED_AT, release.atMs).end();
+            TaggedFields.writeIfAny(out)
+                    .text(RELEASED_BY, release.keyName)
+                    .number(RELEASED_AT, release.atMs)
+                    .end();
         }
         out.text(seller).text(id).text(reason).text(keyName).number(createdAtMs).flag(released());
     }

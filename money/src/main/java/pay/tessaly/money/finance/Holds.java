@@ -1,6 +1,5 @@
 package pay.tessaly.money.finance;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.CheckoutCommand.Action;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Split;
@@ -31,6 +32,8 @@ class PerLegTest {
                     case "ship" -> new CheckoutCommand.CaptureLeg("c", "s0", LegTerms.WHOLE);
                     case "spell out" -> new CheckoutCommand.CaptureLeg("c", "s0", new LegTerms(1000, 100, 80));
                     case "reduce" -> new CheckoutCommand.CaptureLeg("c", "s0", new LegTerms(500, -1, -1));
+                    case "parcel 1", "parcel 2" ->
+                        new CheckoutCommand.CaptureLeg("c", "s0", new LegTerms(500, -1, -1, name.replace(' ', '-')));
                     case "drop" -> new CheckoutCommand.CancelLeg("c", "s0");
                     case "ship other" -> new CheckoutCommand.CaptureLeg("c", "s1", LegTerms.WHOLE);
                     case "drop other" -> new CheckoutCommand.CancelLeg("c", "s1");
@@ -42,10 +45,22 @@ class PerLegTest {
         return shop.openCalls().stream().map(call -> call.ref().kind()).toList();
     }
 
+    @Test
+    void theGatewayKeepsACapturesIdForARestore() {
+        shop.upgrade(FeatureLevel.V0_5);
+        call("parcel 1");
+        assertThat(LegTerms.ofLabel(shop.openCalls().getFirst().reason()))
+                .isEqualTo(new LegTerms(500, 50, 40, "parcel-1"));
+    }
+
     @ParameterizedTest
     @CsvSource(textBlock = """
         ship,    spell out, OK
         ship,    reduce,    LEG_ALREADY_CAPTURED
+        parcel 1, parcel 1, OK
+        parcel 1, parcel 2, LEG_ALREADY_CAPTURED
+        parcel 1, reduce,   LEG_ALREADY_CAPTURED
+        reduce,  parcel 2,  LEG_ALREADY_CAPTURED
         ship,    drop,      LEG_ALREADY_CAPTURED
         drop,    drop,      OK
         drop,    ship,      LEG_ALREADY_CANCELED
@@ -56,6 +71,7 @@ class PerLegTest {
         CANCEL,  ship,      ALREADY_COMPENSATED
         CANCEL,  drop,      OK""")
     void aSecondCallChangesNothing(String first, String second, Verdict verdict) {
+        shop.upgrade(FeatureLevel.V0_5);
         call(first);
         byte[] before = shop.checkout("c").toBytes();
 

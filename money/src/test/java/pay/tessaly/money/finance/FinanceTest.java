@@ -1,6 +1,5 @@
 package pay.tessaly.money.finance;
 
-import pay.tessaly.money.saga.Origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -31,6 +30,7 @@ import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
@@ -173,7 +173,8 @@ class FinanceTest {
         Hold hold = finance().holds().find(Hold.ALL_SELLERS, "h");
         assertThat(hold.keyName()).isEqualTo("ann");
         assertThat(hold.release())
-                .isEqualTo(level == FeatureLevel.V0_5 ? new Hold.Release("bob", releasedAtMs) : Hold.Release.UNRECORDED);
+                .isEqualTo(
+                        level == FeatureLevel.V0_5 ? new Hold.Release("bob", releasedAtMs) : Hold.Release.UNRECORDED);
         assertThat(finance().notices().after(1)).containsExactly(new CopyHold(hold));
     }
 
