@@ -71,6 +71,24 @@ tests:
         eval_time: 90m
         exp_samples:
           - value: 23
+  - name: an archive that is on stands in for backups, and pages when it is behind
+    interval: 15s
+    input_series:
+      - {series: 'tpay_last_backup_timestamp_seconds{instance="n1"}', values: '0+0x600'}
+      - {series: 'tpay_archive_on{instance="n1"}', values: '0+0x280 1+0x320'}
+      - {series: 'tpay_archive_lag_seconds{instance="n1"}', values: '0+15x280 0.1+0x200 15+15x120'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="ArchiveNotOn"}', value: 1}
+          - {labels: '{alertname="BackupOld"}', value: 1}
+      - expr: ALERTS
+        eval_time: 110m
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 123m
+        exp_samples:
+          - {labels: '{alertname="ArchiveBehind"}', value: 1}
   - name: a counter whose first sample is above zero raises its alert
     interval: 1m
     input_series:

@@ -200,8 +200,26 @@ groups:
           summary: 'A certificate of {{ $labels.instance }} expires within three weeks'
           runbook: docs/runbook.md#certificateexpiring
 
+      - alert: ArchiveBehind
+        expr: 'max(tpay_archive_lag_seconds and on (instance) tpay_archive_on == 1) > 2'
+        for: 15s
+        labels:
+          severity: page
+        annotations:
+          summary: 'Payments are refused, since the archive is {{ $value | humanizeDuration }} behind'
+          runbook: docs/runbook.md#archivebehind
+
+      - alert: ArchiveNotOn
+        expr: 'min(tpay_archive_on) == 0'
+        for: 1h
+        labels:
+          severity: ticket
+        annotations:
+          summary: 'The archive has been on its way for an hour, and protects nothing yet'
+          runbook: docs/runbook.md#archivenoton
+
       - alert: BackupOld
-        expr: 'max(tpay_last_backup_timestamp_seconds) == 0 or time() - max(tpay_last_backup_timestamp_seconds) > 26 * 3600'
+        expr: '(max(tpay_last_backup_timestamp_seconds) == 0 or time() - max(tpay_last_backup_timestamp_seconds) > 26 * 3600) unless max(tpay_archive_on) == 1'
         for: 1h
         labels:
           severity: ticket

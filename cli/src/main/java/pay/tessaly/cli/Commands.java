@@ -16,6 +16,7 @@ import pay.tessaly.cli.finance.PayoutRunCommands;
 import pay.tessaly.cli.finance.ReconcileCommand;
 import pay.tessaly.cli.finance.VerifyCommand;
 import pay.tessaly.cli.local.RelayCommand;
+import pay.tessaly.cli.operate.ArchiveCommand;
 import pay.tessaly.cli.operate.CertsCommand;
 import pay.tessaly.cli.operate.ClusterCommand;
 import pay.tessaly.cli.operate.InitCommand;
@@ -66,6 +67,7 @@ final class Commands {
                     NodeCommand.class,
                     InitCommand.class,
                     ClusterCommand.class,
+                    ArchiveCommand.class,
                     CertsCommand.class,
                     KeysCommand.class,
                     RotateWebhookSecretCommand.class,

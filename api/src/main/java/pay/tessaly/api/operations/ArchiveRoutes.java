@@ -3,9 +3,11 @@ package pay.tessaly.api.operations;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.base.FeatureLevel;
@@ -31,15 +33,19 @@ record ArchiveRoutes(ArchiveControl archive) {
     }
 
     private void enable(Exchange exchange) {
-        String url = exchange.body(Set.of("url")).text("url");
+        Fields body = exchange.body(Set.of("url", "replace"));
+        String url = body.text("url");
         if (url.isEmpty() || url.length() > MAX_URL_CHARS || url.chars().anyMatch(Character::isISOControl)) {
             throw Problem.invalid("url", "must be 1 to " + MAX_URL_CHARS + " characters, none of them a control");
         }
+        boolean replaces = body.flag("replace");
         exchange.requireLevel(FeatureLevel.V0_5);
-        if (isAt(exchange.placement(), url)) {
+        Predicate<Placement> isDone = placement -> !replaces && isAt(placement, url);
+        if (isDone.test(exchange.placement())) {
             show(exchange);
             return;
         }
+        ArchiveSetting old = ArchiveSetting.of(exchange.placement());
         archive.open(
                 url,
                 obstacle -> exchange.resume(() -> {
@@ -47,17 +53,29 @@ record ArchiveRoutes(ArchiveControl archive) {
                     new DirectoryWrites(exchange)
                             .revise(
                                     ArchiveSetting.NAME,
-                                    placement ->
-                                            isAt(placement, url) ? Map.of() : change(archive.newEpoch(placement, url)),
-                                    () -> show(exchange));
+                                    placement -> isDone.test(placement)
+                                            ? Map.of()
+                                            : change(archive.newEpoch(placement, url)),
+                                    () -> leave(old, exchange));
                 }));
+    }
+
+    private void leave(@Nullable ArchiveSetting old, Exchange exchange) {
+        if (old != null) {
+            archive.abandon(old, exchange.placement(), exchange.reactor().loop().wallMs());
+        }
+        show(exchange);
     }
 
     /** False if there is no archive. One that is elsewhere is an error. */
     private static boolean isAt(Placement placement, String url) {
         ArchiveSetting setting = ArchiveSetting.of(placement);
         if (setting != null && !setting.url().equals(url)) {
-            throw new Problem(409, "archive_in_use", "the cluster has its archive at " + setting.url() + " already");
+            throw new Problem(
+                    409,
+                    "archive_in_use",
+                    "the cluster has its archive at " + setting.url()
+                            + " already; `tpay archive enable --replace` gives that up");
         }
         return setting != null;
     }

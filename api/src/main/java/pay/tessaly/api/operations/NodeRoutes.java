@@ -6,6 +6,9 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.archive.upload.Uplink;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.Exposition;
 import pay.tessaly.engine.metrics.Metric;
@@ -49,7 +52,20 @@ public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
     }
 
     private void measure(Exchange exchange, Consumer<Readings> then) {
-        meters.read(exchange.reactor(), readings -> exchange.run(() -> then.accept(readings)));
+        meters.read(
+                exchange.reactor(),
+                readings -> exchange.run(() -> {
+                    addArchive(exchange.reactor().loop(), readings);
+                    then.accept(readings);
+                }));
+    }
+
+    private void addArchive(Loop loop, Readings readings) {
+        Uplink uplink = node.archive().uplink(loop);
+        if (uplink != null) {
+            readings.add(Metric.ARCHIVE_ON, uplink.setting().stage() == ArchiveSetting.Stage.ON ? 1 : 0);
+            readings.add(Metric.ARCHIVE_LAG, uplink.lagMs(loop.nowMs()));
+        }
     }
 
     private void describe(Exchange exchange, Readings readings) {

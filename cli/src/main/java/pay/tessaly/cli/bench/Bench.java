@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.ArchiveEnabling;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.cli.local.Founding.Shape;
@@ -30,6 +31,7 @@ record Bench(
         @Nullable CpuSet nodeCpus,
         @Nullable Path keep,
         boolean tls,
+        boolean archive,
         Conditions conditions) {
     private static final Duration USUAL_KEY_TTL = Duration.ofHours(24);
     private static final JsonMapper JSON = JsonMapper.builder()
@@ -98,6 +100,9 @@ record Bench(
                     conditions.topology().delay(cluster.relays(), shape.nodes());
                 }
                 replicas = cluster.start().replicas();
+                if (archive) {
+                    ArchiveEnabling.inFolderOf(cluster);
+                }
                 if (conditions.topology().leadersNearClients()) {
                     conditions.topology().gatherLeaders(cluster);
                 }

@@ -58,6 +58,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--tls", description = "Use TLS on every connection: clients, nodes and the gateway.")
     private boolean tls;
 
+    @Option(names = "--archive", description = "Wait for an archive, in a folder beside the nodes' data.")
+    private boolean archive;
+
     @Option(names = "--gateway-http1", description = "The gateway speaks only HTTP/1.1. Not with --tls.")
     private boolean gatewayHttp1;
 
@@ -75,6 +78,7 @@ public final class BenchCommand implements Callable<Integer> {
                 cpus.pinTools(),
                 keep,
                 tls,
+                archive,
                 new Conditions(
                         conditions.topology(nodes), conditions.slowNode(nodes, workload.durationS()), gatewayHttp1));
         if (json != null) {

@@ -28,7 +28,8 @@ public final class DemoCommand implements Callable<Integer> {
                 checked against the ledger and the gateway's own record.
 
                 """, Math.round(workload.durationS()), CHECKOUTS_PER_SECOND);
-        Report report = new Bench(workload, CHECKOUTS_PER_SECOND, Shape.SMALLEST, null, keep, false, Conditions.IDEAL)
+        Report report = new Bench(
+                        workload, CHECKOUTS_PER_SECOND, Shape.SMALLEST, null, keep, false, true, Conditions.IDEAL)
                 .run()
                 .report();
         report.print(System.out);

@@ -2,6 +2,7 @@ package pay.tessaly.cli.operate;
 
 import java.time.Duration;
 import java.util.List;
+import pay.tessaly.cli.local.ArchiveReport;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
@@ -26,15 +27,18 @@ public final class ClusterCommand extends RemoteCommand {
     @Command(
             name = "status",
             description =
-                    "List the nodes, and the shards that are unwell or moving. Exits 1 if a shard lacks a leader or a replica.")
+                    "List the nodes, and the shards that are unwell or moving. Exits 1 if a shard lacks a leader or a replica,"
+                            + " or a node can't use the archive.")
     int status() throws InterruptedException {
         ClusterReport report = report();
+        ArchiveReport archive = new ArchiveReport(remote().find(ArchiveReport.PATH));
         if (output.isJson()) {
-            output.object(report.json());
+            output.object(
+                    archive.isOff() ? report.json() : report.json().asObject().set("archive", archive.json()));
         } else {
-            report.print(System.out);
+            report.print(System.out, archive.summary());
         }
-        return report.isHealthy() ? 0 : 1;
+        return report.isHealthy() && !archive.hasProblems() ? 0 : 1;
     }
 
     @Command(

@@ -71,7 +71,8 @@ public record ClusterReport(JsonNode json) {
                 && texts(shard.path("replica_states")).stream().allMatch("current"::equals);
     }
 
-    public void print(PrintStream out) {
+    /** @param archive a sentence on that */
+    void print(PrintStream out, String archive) {
         Map<String, Long> replicas = count(shards().flatMap(shard -> texts(shard.path("replicas")).stream()));
         Map<String, Long> leaders =
                 count(shards().map(shard -> shard.path("leader").asString("")));
@@ -96,6 +97,7 @@ public record ClusterReport(JsonNode json) {
                     "Leaders are kept in the zone " + json().path("leader_zone").asString() + ".");
         }
         new Survival(json).describe().ifPresent(line -> out.println(line + marginNow()));
+        out.println(archive);
         printSome(nodes().flatMap(ClusterReport::failingChecks).toList(), out);
         List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || isChanging(shard))
                 .sorted(Comparator.comparing(shard -> shard.has("leader")))

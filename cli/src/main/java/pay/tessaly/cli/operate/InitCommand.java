@@ -2,8 +2,11 @@ package pay.tessaly.cli.operate;
 
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.AdminClient.Answer;
+import pay.tessaly.cli.local.ArchiveEnabling;
+import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Founding;
 import pay.tessaly.cli.local.ShardOptions;
 import pay.tessaly.cli.remote.NodeAccess;
@@ -25,25 +28,48 @@ public final class InitCommand implements Callable<Integer> {
     @Mixin
     private ShardOptions shards;
 
+    @Option(
+            names = "--archive",
+            paramLabel = "URL",
+            description = "A folder that all nodes share. Nothing is confirmed before it is stored there, so a restore"
+                    + " loses none of it. Default: no archive.")
+    private @Nullable String archive;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to give up. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 600;
 
     @Override
     public Integer call() throws InterruptedException {
         AdminClient node = access.client();
+        String archiveUrl = archive == null ? null : ArchiveEnabling.addressOf(archive);
         Founding founding = new Founding(Duration.ofSeconds(timeoutSeconds), () -> {}, System.out::println);
         Founding.Outcome outcome = founding.init(node, shards.shape(nodes));
         System.out.println(
                 outcome.created()
                         ? "Founded cluster " + outcome.cluster() + "."
-                        : "Cluster " + outcome.cluster() + " exists already; nothing was changed.");
+                        : "Cluster " + outcome.cluster() + " exists already"
+                                + (archive == null ? "; nothing was changed." : "."));
         founding.awaitReady(node);
         if (outcome.created()) {
             awaitPreferredLeaders(node);
         }
+        if (archiveUrl != null) {
+            enableArchive(ArchiveEnabling.during(founding, node, System.out::println), archiveUrl);
+        }
         outcome.survival().describe().ifPresent(System.out::println);
         System.out.println("Every shard is serving.");
         return 0;
+    }
+
+    private static void enableArchive(ArchiveEnabling enabling, String url) throws InterruptedException {
+        try {
+            System.out.println(enabling.enable(url, false).summary());
+        } catch (CommandFailure refused) {
+            throw new CommandFailure(
+                    "the cluster serves, but not with this archive: " + refused.getMessage()
+                            + ". Put that right, and run the same command again",
+                    refused);
+        }
     }
 
     /** A shard whose first election another replica won changes leaders soon after, and has none for that moment. */

@@ -48,7 +48,10 @@ public enum Metric {
     HEAP_MAX_BYTES(Type.GAUGE, "The heap's limit. A node that needs more exits."),
     PENDING_LEGS(Type.GAUGE, "Legs whose funds have yet to be released, on the shards that this node leads."),
     RELEASE_LAG(Type.AGE, "How long the funds that are next to be released have been due."),
-    WEBHOOK_LAG(Type.AGE, "How long the oldest event that a webhook hasn't taken has been waiting.", "webhook");
+    WEBHOOK_LAG(Type.AGE, "How long the oldest event that a webhook hasn't taken has been waiting.", "webhook"),
+    ARCHIVE_ON(Type.SHARED, "1 once the archive protects the cluster, and 0 while it is being turned on."),
+    ARCHIVE_LAG(
+            Type.AGE, "How long the oldest entry has waited for the archive's store, or the store has been silent.");
 
     static final List<Metric> ALL = List.of(values());
 

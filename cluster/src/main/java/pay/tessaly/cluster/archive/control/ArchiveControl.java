@@ -2,11 +2,15 @@ package pay.tessaly.cluster.archive.control;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.archive.layout.StoredPlacement;
 import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.config.NodeConfig;
@@ -14,12 +18,14 @@ import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.LogPosition;
 
 /**
  * One node's part in running the archive, on its first reactor. The node that leads the directory takes a new archive
@@ -37,11 +43,15 @@ public final class ArchiveControl {
     private final Loop loop;
     private final String self;
     private final int segmentBytes;
+    private final Function<String, ObjectStore> stores;
     private final Archiver archiver;
     private final ScatterGather scatterGather;
     private final Survey survey = new Survey();
     private final StoreCheck check;
-    private @Nullable Sweeper sweeper;
+
+    /** By epoch, all for one uplink. */
+    private final Map<Integer, Sweeper> sweepers = new TreeMap<>();
+
     private @Nullable ArchiveSetting lastFoundWell;
     private boolean stepping;
 
@@ -50,9 +60,10 @@ public final class ArchiveControl {
         loop = first.loop();
         self = config.self().name();
         segmentBytes = config.logSegmentBytes() / LOG_SEGMENTS_PER_HISTORY_SEGMENT;
+        stores = host.archives();
         this.archiver = archiver;
         this.scatterGather = scatterGather;
-        check = new StoreCheck(first, self, host.archives(), scatterGather);
+        check = new StoreCheck(first, self, stores, scatterGather);
         scatterGather.offer(survey);
         scatterGather.offer(check);
     }
@@ -64,14 +75,24 @@ public final class ArchiveControl {
         if (uplink == null || directory == null || !directory.leading()) {
             return;
         }
-        if (sweeper == null || !sweeper.isFor(uplink)) {
-            sweeper = new Sweeper(loop, uplink);
-        }
-        sweeper.tick(reactor.view().newest().shards().size());
+        sweep(uplink);
         if (uplink.setting().stage() != Stage.ON && !stepping) {
             stepping = true;
             Placement read = reactor.view().newest();
             survey(read, status -> step(read, status));
+        }
+    }
+
+    private void sweep(Uplink uplink) {
+        int current = uplink.setting().epoch();
+        if (!sweepers.containsKey(current)) {
+            sweepers.clear();
+        }
+        for (int epoch = uplink.setting().stage() == Stage.ON ? 1 : current; epoch <= current; epoch++) {
+            sweepers.computeIfAbsent(
+                            epoch,
+                            each -> new Sweeper(loop, uplink, uplink.names().epoch(each), each < current))
+                    .tick(reactor.view().newest().shards().size());
         }
     }
 
@@ -124,9 +145,23 @@ public final class ArchiveControl {
                 placement.clusterId(), last == null ? 1 : last.epoch() + 1, Stage.COPYING, segmentBytes, url);
     }
 
-    /** For metrics, on the first reactor. Null if the cluster has no archive. */
-    public @Nullable Uplink uplink() {
-        return archiver.uplink(loop);
+    /**
+     * Tries once to tell a store that the cluster has moved on from it. Its newest placement then shows an archive that
+     * isn't on, so no restore takes it for complete.
+     */
+    public void abandon(ArchiveSetting old, Placement next, long wallMs) {
+        ArchiveSetting now = ArchiveSetting.of(next);
+        if (now != null && now.stage() == Stage.COPYING && !now.url().equals(old.url())) {
+            var _ = stores.apply(old.url())
+                    .put(
+                            new Names(old.clusterId()).epoch(now.epoch()).placement(next.version()),
+                            new StoredPlacement(wallMs, LogPosition.EMPTY, next).toBytes());
+        }
+    }
+
+    /** Null if the cluster has no archive. */
+    public @Nullable Uplink uplink(Loop caller) {
+        return archiver.uplink(caller);
     }
 
     private final class Survey implements NodeReports.Question {

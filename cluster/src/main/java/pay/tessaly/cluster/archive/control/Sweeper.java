@@ -35,6 +35,7 @@ final class Sweeper {
     private final Loop loop;
     private final StoreCalls calls;
     private final Names.Epoch epoch;
+    private final boolean isOver;
 
     /** By folder, the newest name that the last sweep saw. */
     private final Map<String, String> newestSeen = new HashMap<>();
@@ -47,14 +48,12 @@ final class Sweeper {
 
     private long dueMs = Long.MIN_VALUE;
 
-    Sweeper(Loop loop, Uplink uplink) {
+    /** @param isOver whether a later epoch is on, so that nothing of this one is needed */
+    Sweeper(Loop loop, Uplink uplink, Names.Epoch epoch, boolean isOver) {
         this.loop = loop;
+        this.epoch = epoch;
+        this.isOver = isOver;
         calls = uplink.calls(loop, () -> true);
-        epoch = uplink.epoch();
-    }
-
-    boolean isFor(Uplink other) {
-        return epoch.equals(other.epoch());
     }
 
     /** @param shards how many the directory's leader knows of */
@@ -93,7 +92,8 @@ final class Sweeper {
 
     /** @param names those in the folder, oldest first */
     private int countSuperseded(String folder, List<String> names) {
-        return names.isEmpty() ? 0 : Math.max(0, names.indexOf(newestSeen.put(folder, names.getLast())));
+        int seen = names.isEmpty() ? -1 : names.indexOf(newestSeen.put(folder, names.getLast()));
+        return isOver ? seen + 1 : Math.max(0, seen);
     }
 
     private void sweepLogs(Runnable then) {

@@ -11,6 +11,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 
@@ -19,8 +20,11 @@ import pay.tessaly.cluster.store.LogPosition;
  * grow with the shards. Uploads overlap, but count only in order. It runs on the first reactor.
  */
 final class LogUploader {
-    /** Beyond this much that isn't stored, shards stop handing entries over, and write a base when the store is back. */
-    private static final long MAX_HELD_BYTES = 64 << 20;
+    /**
+     * Beyond the size of so many segments that isn't stored, which is 64 MiB, shards stop handing entries over. They write
+     * a base when the store is back.
+     */
+    private static final long MAX_HELD_SEGMENTS = 16;
 
     private static final int MAX_OBJECT_BYTES = 4 << 20;
     private static final int MAX_UPLOADS = 12;
@@ -57,6 +61,7 @@ final class LogUploader {
     private final StoreCalls calls;
     private final Names.Epoch epoch;
     private final long intervalMs;
+    private final long maxHeldBytes;
     private final long run;
     private final ArrayDeque<Queued> queue = new ArrayDeque<>();
     private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
@@ -67,11 +72,13 @@ final class LogUploader {
     private long nextStartMs = Long.MIN_VALUE;
     private boolean timerSet;
 
-    LogUploader(Loop loop, StoreCalls calls, Names.Epoch epoch, String url, long run) {
+    LogUploader(Loop loop, StoreCalls calls, Names.Epoch epoch, ArchiveSetting setting, long run) {
         this.loop = loop;
         this.calls = calls;
         this.epoch = epoch;
         this.run = run;
+        maxHeldBytes = MAX_HELD_SEGMENTS * setting.segmentBytes();
+        String url = setting.url();
         intervalMs = url.contains("://") && !url.startsWith("file:") ? BUCKET_INTERVAL_MS : FOLDER_INTERVAL_MS;
     }
 
@@ -81,7 +88,7 @@ final class LogUploader {
     }
 
     boolean isFull() {
-        return heldBytes.get() >= MAX_HELD_BYTES;
+        return heldBytes.get() >= maxHeldBytes;
     }
 
     long waitedMs(long nowMs) {

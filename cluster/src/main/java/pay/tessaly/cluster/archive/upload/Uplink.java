@@ -53,7 +53,7 @@ public final class Uplink {
         names = new Names(setting.clusterId());
         epoch = names.epoch(setting.epoch());
         lease = new Lease(first.loop(), store, names, setting.url(), this::noteFailure);
-        log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting.url(), run);
+        log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting, run);
     }
 
     void start() {

@@ -1,0 +1,99 @@
+package pay.tessaly.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Turns a cluster's archive on, and waits until it protects the cluster. */
+public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
+    /** Beside the nodes' data folders, and named from those, so that the whole can be moved or copied. */
+    private static final String LOCAL_FOLDER = "archive";
+
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
+
+    /** Gives the body of a 200, or fails the command. */
+    @FunctionalInterface
+    public interface Caller {
+        JsonNode send(String method, String path, String json) throws InterruptedException;
+    }
+
+    /** Through one node, within the deadline of a founding. */
+    public static ArchiveEnabling during(Founding founding, AdminClient node, Consumer<String> progress) {
+        return new ArchiveEnabling(
+                (method, path, json) ->
+                        founding.retry(() -> node.send(method, path, json)).json(),
+                progress);
+    }
+
+    /** For the nodes of {@code up}, {@code demo} and {@code bench}. An archive that was deleted is made anew. */
+    public static void inFolderOf(LocalCluster local) throws IOException, InterruptedException {
+        Founding founding = new Founding(Duration.ofMinutes(3), () -> {}, System.out::println);
+        ArchiveEnabling enabling = during(founding, local.admin(local.nodes().getFirst()), System.out::println);
+        boolean isEmpty;
+        try (Stream<Path> content =
+                Files.list(Files.createDirectories(local.folder().resolve(LOCAL_FOLDER)))) {
+            isEmpty = content.findAny().isEmpty();
+        }
+        String url = local.folder().resolve(LOCAL_FOLDER).toAbsolutePath().toString();
+        ArchiveReport report = enabling.report();
+        if (report.isOff() || (isEmpty && report.json().path("url").asString().equals(url))) {
+            enabling.enable(url, !report.isOff());
+        }
+    }
+
+    /** What someone has typed, as the nodes must be told it. A folder is made if its parent is on this machine. */
+    public static String addressOf(String typed) {
+        if (typed.isBlank()) {
+            throw CommandFailure.misuse("the archive's address is empty");
+        }
+        if (typed.contains(":/")) {
+            return typed;
+        }
+        Path folder;
+        try {
+            folder = Path.of(typed).toAbsolutePath().normalize();
+        } catch (InvalidPathException wrong) {
+            throw CommandFailure.misuse("the archive's address is no path: " + wrong.getReason());
+        }
+        try {
+            Files.createDirectory(folder);
+        } catch (IOException _) {
+            // It is there already, or only the nodes see it. They say what is wrong with it, if anything.
+        }
+        return folder.toString();
+    }
+
+    /** @param replaces whether an archive that the cluster has is given up for it */
+    public ArchiveReport enable(String url, boolean replaces) throws InterruptedException {
+        String body = JsonMapper.shared()
+                .createObjectNode()
+                .put("url", url)
+                .put("replace", replaces)
+                .toString();
+        ArchiveReport report = new ArchiveReport(cluster.send("PUT", ArchiveReport.PATH, body));
+        long shownNanos = System.nanoTime();
+        while (!report.isOn()) {
+            Thread.sleep(POLL);
+            report = report();
+            if (System.nanoTime() - shownNanos > PROGRESS_EVERY.toNanos()) {
+                if (report.isOff()) {
+                    throw new CommandFailure("someone has cancelled the archive");
+                }
+                shownNanos = System.nanoTime();
+                report.lines().forEach(progress);
+            }
+        }
+        return report;
+    }
+
+    private ArchiveReport report() throws InterruptedException {
+        return new ArchiveReport(cluster.send("GET", ArchiveReport.PATH, ""));
+    }
+}
