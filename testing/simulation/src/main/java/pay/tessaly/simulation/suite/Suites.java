@@ -139,6 +139,7 @@ public final class Suites {
                     HoldSuites.all(),
                     RestoreSuites.all(),
                     ChallengeSuites.all(),
+                    PartSuites.all(),
                     SplitSuites.all())
             .flatMap(each -> each)
             .toList();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
@@ -53,6 +55,7 @@ public final class Machine {
     private NodeProcess.@Nullable Strand logWriter;
     private long logDelayUs;
     private ToLongFunction<Message> messageCostUs = _ -> 0;
+    private UnaryOperator<StateMachine.Factory> wrapper = UnaryOperator.identity();
 
     Machine(World world, Member member) {
         this.world = world;
@@ -151,6 +154,7 @@ public final class Machine {
                     (reactor, _) -> world.receiver(loops.get(reactor)));
             consent.redeem(host, acceptDataLoss ? lossNames() : List.of());
             server.node().observeMessages(message -> started.spend(messageCostUs.applyAsLong(message)));
+            server.node().wrapStateMachines(wrapper);
             server.node().start();
         });
     }
@@ -183,6 +187,11 @@ public final class Machine {
     /** For its next start. */
     void setClusterSecret(String secret) {
         clusterSecret = secret;
+    }
+
+    /** For its next starts. */
+    public void wrapStateMachines(UnaryOperator<StateMachine.Factory> watcher) {
+        wrapper = watcher;
     }
 
     /** Ends the process. What it wrote stays in the page cache. */

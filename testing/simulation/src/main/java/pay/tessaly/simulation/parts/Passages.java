@@ -1,0 +1,86 @@
+package pay.tessaly.simulation.parts;
+
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.part.ShardState;
+import pay.tessaly.node.ShardStates;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** Which parts have been through what, while they held something. An empty part would pass every comparison. */
+final class Passages {
+    enum Event {
+        RESTART,
+        MOVE,
+        SPLIT,
+        RESTORE,
+        UPGRADE
+    }
+
+    private record Passage(String kind, PartTag tag, Event event) {}
+
+    private final World world;
+    private final Set<Passage> seen = new HashSet<>();
+
+    Passages(World world) {
+        this.world = world;
+    }
+
+    /** Only the newest forms count, or for an upgrade those before them. */
+    void note(Event event, String kind, FeatureLevel level, Contents contents) {
+        if (level == (event == Event.UPGRADE ? world.build() : FeatureLevel.LATEST)) {
+            Contents empty = Contents.of(emptyState(kind, level));
+            contents.sections().keySet().stream()
+                    .filter(tag -> !contents.of(tag).equals(empty.of(tag)))
+                    .forEach(tag -> seen.add(new Passage(kind, tag, event)));
+            world.time().count("states compared: " + nameOf(event), 1);
+        }
+    }
+
+    /** It has the parts that a node would give the shard, so this suite has no list of its own. */
+    private ShardState emptyState(String kind, FeatureLevel level) {
+        Placement placement = world.placement().orElseThrow();
+        ShardState state = ShardStates.create(placement, placement.shards(kind).getFirst(), new ScratchHistory(null));
+        state.apply(new Decoder(level.writeMark(new Encoder()).toBytes()), 0);
+        return state;
+    }
+
+    void requireAll() {
+        Set<PartTag> unused = EnumSet.allOf(PartTag.class);
+        for (String kind : ShardKinds.ALL) {
+            for (Part part : emptyState(kind, FeatureLevel.LATEST).parts()) {
+                unused.remove(part.tag());
+                for (Event event : Event.values()) {
+                    Violation.unless(
+                            !befalls(event, kind, part.tag()) || seen.contains(new Passage(kind, part.tag(), event)),
+                            "%s was empty on the %s shards at every %s; have the Traffic fill it",
+                            part.tag(),
+                            kind,
+                            nameOf(event));
+                }
+            }
+        }
+        Violation.unless(unused.isEmpty(), "no shard has a part for %s", unused);
+    }
+
+    private boolean befalls(Event event, String kind, PartTag tag) {
+        return switch (event) {
+            case RESTART, MOVE, RESTORE -> true;
+            case SPLIT -> kind.equals(ShardKinds.CHECKOUT);
+            case UPGRADE -> world.build().atLeast(tag.since());
+        };
+    }
+
+    private static String nameOf(Event event) {
+        return event.name().toLowerCase(Locale.ROOT);
+    }
+}
