@@ -76,6 +76,26 @@ export function trueWordsTests() {
     await see("$2.50 came back");
   });
 
+  test("search finds a payout by the gateway's id of it or of its return, and a seller", async () => {
+    const { entries } = await api("GET", "/v1/sellers/bounced/statement?currency=USD");
+    for (const { gateway_operation } of entries.slice(-2)) {
+      await find(gateway_operation);
+      await see(gateway_operation);
+      await page.getByRole("row", { name: /\$10\.00.* p bounced \$2\.50/ }).waitFor();
+    }
+    await open("Chargebacks");
+    await page
+      .getByRole("row", { name: /\$2\.50.*Payout returned.*bounced/ })
+      .getByRole("link")
+      .last()
+      .click();
+    await page.getByRole("row", { name: / p bounced / }).waitFor();
+    await find("alder-books");
+    await see("A seller has this id");
+    await find("no such thing");
+    await see("Nothing was found");
+  });
+
   test("a capture and a refund that failed later say so", async () => {
     await sell("undone", { legs: ["kept", "lost"].map((seller) => ({ seller, amount: 1000 })) });
     await api("PUT", "/v1/checkouts/undone/refunds/r?wait=60", { seller: "kept", amount: 300 });

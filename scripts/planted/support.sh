@@ -6,3 +6,4 @@ plant full-refund-leaves-some support checkout/Refunds 'part.leg, left, note' 'p
 plant old-record-found support search/Search '&& isLatest(item)' ''
 plant index-lag-hidden support search/Search 'step < CATCH_UP_STEPS' false 'indexer.behindBytes() == 0' true
 plant old-refunds-unshown support-upgrade saga/Sagas 'item.position() < oldEnd' false
+plant return-is-not-indexed reconcile reconcile/PayoutBooks 'shard.index(fact.id(), key);' ''

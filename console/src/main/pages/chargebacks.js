@@ -1,10 +1,10 @@
 // What the gateway did by itself, long after a payment.
 
 /** @import { LateFact, Paged, Place } from "../types.js" */
-import { get, search } from "../api.js";
+import { get, search, url } from "../api.js";
 import { h } from "../dom.js";
 import { time, words } from "../format.js";
-import { checkoutLink, code, empty, heading, name, pager, quiet, sellerLink, sum, table } from "../parts.js";
+import { checkoutLink, code, empty, heading, pager, quiet, sellerLink, sum, table } from "../parts.js";
 
 /** @type {Record<string, string>} */
 const NAMES = {
@@ -17,10 +17,10 @@ const NAMES = {
 };
 
 /** @param {LateFact} fact */
-const concerns = ({ checkout, refund, payout }) => [
+const concerns = ({ type, checkout, refund, payout, parent = "" }) => [
   checkout && checkoutLink(checkout),
   refund && h("div.quiet", {}, `Refund ${refund}`),
-  payout && name(payout),
+  type.startsWith("payout_") && h("a.id", { href: url`#/checkouts?find=${parent}` }, payout ?? parent),
 ];
 
 /** @param {Place} place */

@@ -1,7 +1,22 @@
-/** @import { Checkout, Paged } from "../types.js" */
-import { get, search, url } from "../api.js";
-import { money, time } from "../format.js";
-import { badge, checkoutLink, code, empty, heading, name, notice, pager, quiet, sum, table } from "../parts.js";
+/** @import { Checkout, Paged, Transfer } from "../types.js" */
+import { Problem, get, search, session, url } from "../api.js";
+import { h } from "../dom.js";
+import { money, sentence, time } from "../format.js";
+import {
+  badge,
+  checkoutLink,
+  code,
+  empty,
+  heading,
+  name,
+  notice,
+  pager,
+  quiet,
+  section,
+  sellerLink,
+  sum,
+  table,
+} from "../parts.js";
 import { totalOf } from "../refunded.js";
 
 /** @typedef {Paged & {checkouts: Checkout[], complete: boolean}} Found */
@@ -22,6 +37,53 @@ export async function placeOf(term) {
   return isShopper ? url`#/checkouts?find=${term}` : url`#/checkouts/${term}`;
 }
 
+/** @param {(Transfer & {seller: string})[]} payouts */
+const payoutTable = (payouts) =>
+  table(payouts, [
+    ["Amount", (each) => sum(each.amount, each.currency), "number"],
+    ["Status", (each) => badge(each.status)],
+    ["Payout", (each) => name(each.id), "wide"],
+    ["Seller", (each) => sellerLink(each.seller, each.currency)],
+    ["Came back", (each) => each.returned_amount !== undefined && money(each.returned_amount, each.currency), "number"],
+    ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
+  ]);
+
+/** Undefined if there is no such thing. @type {<T>(path: string) => Promise<T | undefined>} */
+const lookUp = (path) =>
+  get(path).catch((failure) =>
+    failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
+  );
+
+/** What the ledger has under this id. A look-up that fails is told, since it proves nothing. @type {(term: string) => Promise<Element[]>} */
+async function inLedger(term) {
+  /** @type {[Promise<{payouts: (Transfer & {seller: string})[]}>, Promise<{balances: unknown[]} | undefined> | undefined, unknown]} */
+  const reads = [
+    get(`/v1/search/payouts${search({ gateway_operation: term })}`),
+    ID.test(term) ? lookUp(url`/v1/sellers/${term}/balances`) : undefined,
+    ID.test(term) && lookUp(url`/v1/payout-runs/${term}`),
+  ];
+  try {
+    const [{ payouts }, seller, run] = await Promise.all(reads);
+    return [
+      payouts.length > 0 && section("Payouts", null, payoutTable(payouts)),
+      Boolean(seller?.balances.length) && notice("busy", "A seller has this id", sellerLink(term, undefined)),
+      Boolean(run) && notice("busy", "A payout run has this id", h("a.id", { href: url`#/payouts/${term}` }, term)),
+    ].filter((each) => each !== false);
+  } catch (failure) {
+    return [notice("warn", "Payouts and sellers can't be searched now", sentence(failure))];
+  }
+}
+
+/** @param {boolean} seesLedger */
+const nothingFound = (seesLedger) =>
+  empty(
+    "Nothing was found",
+    (seesLedger
+      ? "The search takes the id of a checkout, shopper, seller or run, and the gateway's id of a payment, payout or return. "
+      : "With this key, the search takes the id of a checkout or shopper, and the gateway's id of a checkout's operation. ") +
+      "Ids are case-sensitive.",
+  );
+
 /** The checkouts of a shopper, or else that of an operation at the gateway. @type {(term: string, query: URLSearchParams) => Promise<Element[]>} */
 export async function searchPage(term, query) {
   const ofShopper = ID.test(term) && (await find({ shopper: term, after: query.get("after") }));
@@ -35,6 +97,8 @@ export async function searchPage(term, query) {
       () => true,
       () => false,
     ));
+  const seesLedger = session.scope !== "support";
+  const others = seesLedger ? await inLedger(term) : [];
   const shown = table(
     found.checkouts,
     [
@@ -45,7 +109,7 @@ export async function searchPage(term, query) {
       ["Refunded", (each) => each.refunded !== undefined && money(each.refunded, each.currency), "number"],
       ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
     ],
-    empty("Nothing has this id", "No checkout, shopper or gateway operation does. Ids are case-sensitive."),
+    others.length === 0 && nothingFound(seesLedger),
   );
   return [
     heading("Search", code(term)),
@@ -53,6 +117,7 @@ export async function searchPage(term, query) {
     ...(isCheckoutToo
       ? [notice("busy", "These are the shopper's checkouts", ["There is also the checkout ", checkoutLink(term), "."])]
       : []),
+    ...others,
     shown,
     pager(found, query),
   ];

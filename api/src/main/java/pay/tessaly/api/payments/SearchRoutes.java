@@ -1,5 +1,6 @@
 package pay.tessaly.api.payments;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,13 +19,19 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.statement.LedgerQuery;
 
-/** The calls that the search index answers. */
+/** The calls that an index answers. */
 public final class SearchRoutes {
     public static final List<Route> ALL = List.of(
             new Route("GET", "/v1/search/checkouts", Route.Access.READ, SearchRoutes::checkouts),
+            new Route("GET", "/v1/search/payouts", Route.Access.READ, SearchRoutes::payouts),
             new Route("GET", "/v1/checkouts/{id}/refunds", Route.Access.READ, SearchRoutes::refunds));
+
+    /** An id is unique at its gateway, so this is more than there can be. */
+    private static final int MAX_PAYOUTS_A_SHARD = 100;
 
     private SearchRoutes() {}
 
@@ -89,6 +96,21 @@ public final class SearchRoutes {
                     page.sagas(),
                     each -> Views.foundCheckoutFor(exchange.key()).accept((Checkout) each, json));
             page.writePaging(json.writeBooleanProperty("complete", page.isComplete()));
+        });
+    }
+
+    private static void payouts(Exchange exchange) {
+        String operation = exchange.target().parameter("gateway_operation");
+        if (operation == null || operation.isEmpty()) {
+            throw Problem.invalid("gateway_operation", "is missing");
+        }
+        exchange.requireLevel(FeatureLevel.V0_5);
+        var query = new Query.OfLedger(new LedgerQuery.PayoutsWith(operation, MAX_PAYOUTS_A_SHARD));
+        exchange.survey(exchange.placement().shards(ShardKinds.LEDGER), query, answers -> {
+            List<Payout> found = answers.stream()
+                    .flatMap(each -> each.list(in -> Payout.read(in.text(), in)).stream())
+                    .toList();
+            exchange.json(200, json -> Json.objects(json, "payouts", found, each -> Views.payout(each, json)));
         });
     }
 

@@ -9,6 +9,13 @@ calls:
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
     query: [after]
     answers: {200: FoundCheckouts}
+  GET /v1/search/payouts:
+    operationId: searchPayouts
+    summary: Find a payout by the gateway's id of it, or of a return of it
+    description: It finds no payout that ended, and no return that was booked, before the cluster ran release 0.5.
+    parameters:
+      - {name: gateway_operation, in: query, required: true, schema: {type: string}}
+    answers: {200: FoundPayouts}
   GET /v1/checkouts/{id}/refunds:
     operationId: listRefunds
     summary: A checkout's refunds, the pending ones first and then the last to end
@@ -47,6 +54,11 @@ schemas:
       complete: {type: boolean, description: False if the index is behind or a shard is very busy. Then recent checkouts may be missing.}
       more: {type: boolean}
       next: {type: string}
+  FoundPayouts:
+    type: object
+    required: [payouts]
+    properties:
+      payouts: {type: array, items: {$ref: Payout}}
   RefundPage:
     type: object
     required: [refunds, more]

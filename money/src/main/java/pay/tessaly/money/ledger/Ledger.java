@@ -258,7 +258,20 @@ public final class Ledger implements SagaStateMachine, Part {
     private void markIfFinished(Payout payout, long nowMs) {
         if (payout.isFinal() && level.atLeast(FeatureLevel.V0_3)) {
             payout.markFinished(nowMs);
+            index(payout.step().operation(), payout.key());
         }
+    }
+
+    /** Lets the payout be found by the gateway's id of it, or of a return of it. */
+    public void index(String operation, String payoutKey) {
+        if (!operation.isEmpty() && level.atLeast(FeatureLevel.V0_5)) {
+            payoutsWith(operation).add(out -> out.text(payoutKey));
+        }
+    }
+
+    /** Their keys. Two gateways may give the same id. */
+    public Trail payoutsWith(String operation) {
+        return Trail.named(history, "op:" + operation);
     }
 
     /** The ids of a seller's payouts. */

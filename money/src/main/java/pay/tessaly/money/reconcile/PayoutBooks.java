@@ -85,6 +85,9 @@ public record PayoutBooks(Ledger shard) implements Books {
         String key = Saga.key(parent.owner(), parent.part());
         long returnable = requireNonNull(shard.findWithReturns(key)).returnable();
         long amount = Math.min(fact.amount(), returnable);
+        if (fact.type() == Movement.Type.PAYOUT_RETURN) {
+            shard.index(fact.id(), key);
+        }
         if (returnable == 0) {
             return fact.amount();
         }

@@ -36,6 +36,9 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives a page of payouts, each behind its key. */
     record Payouts(String seller, long from, int limit) implements LedgerQuery {}
 
+    /** Gives a page of the payouts that have this id at the gateway, or a return with it, as {@link Payouts} does. Since V0_5. */
+    record PayoutsWith(String operation, int limit) implements LedgerQuery {}
+
     record TotalsAtEndOf(long day) implements LedgerQuery {}
 
     /** Gives {@link Journal#closedBeforeMs}. */
@@ -74,10 +77,9 @@ public sealed interface LedgerQuery extends Encodable {
                 yield trail.page(from, limit, link -> PlacedEntry.at(trail.history(), link.number()));
             }
             case Payouts(String seller, long from, int limit) ->
-                ledger.payoutsOf(seller).page(from, limit, link -> {
-                    Saga payout = requireNonNull(ledger.find(Saga.key(seller, link.text())));
-                    return out -> payout.write(out.text(payout.key()));
-                });
+                ledger.payoutsOf(seller).page(from, limit, link -> payout(ledger, Saga.key(seller, link.text())));
+            case PayoutsWith(String operation, int limit) ->
+                ledger.payoutsWith(operation).page(Trail.NONE, limit, link -> payout(ledger, link.text()));
             case TotalsAtEndOf(long day) -> Reply.of(out -> Journal.writeTotals(journal.shardTotalsAtEndOf(day), out));
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
             case FundsOf(String checkout, String seller) -> {
@@ -91,6 +93,11 @@ public sealed interface LedgerQuery extends Encodable {
             case RunPreview(int row, Terms terms) ->
                 Reply.of(ledger.finance().sweeps().preview(terms, row));
         };
+    }
+
+    private static Encodable payout(Ledger ledger, String key) {
+        Saga payout = requireNonNull(ledger.find(key));
+        return out -> payout.write(out.text(key));
     }
 
     @Override
@@ -110,6 +117,8 @@ public sealed interface LedgerQuery extends Encodable {
                 out.number(3).text(checkout).number(from).number(limit);
             case Payouts(String seller, long from, int limit) ->
                 out.number(4).text(seller).number(from).number(limit);
+            case PayoutsWith(String operation, int limit) ->
+                out.number(40).text(operation).number(limit);
             case TotalsAtEndOf(long day) -> out.number(5).number(day);
             case ClosedBefore() -> out.number(10);
             case FundsOf(String checkout, String seller) ->
@@ -132,6 +141,7 @@ public sealed interface LedgerQuery extends Encodable {
             case 2 -> new Sale(in.text(), in.text(), in.text(), in.number(), Span.read(in));
             case 3 -> new BesideSales(in.text(), in.number(), in.count());
             case 4 -> new Payouts(in.text(), in.number(), in.count());
+            case 40 -> new PayoutsWith(in.text(), in.count());
             case 5 -> new TotalsAtEndOf(in.number());
             case 10 -> new ClosedBefore();
             case 30 -> new FundsOf(in.text(), in.text());

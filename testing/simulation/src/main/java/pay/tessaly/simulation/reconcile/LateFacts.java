@@ -260,6 +260,11 @@ public final class LateFacts {
             if (fact.type() == OperationType.PAYOUT_RETURN) {
                 JsonNode payout = world.client().get("/v1/sellers/" + fact.seller() + "/payouts/" + fact.payout());
                 Violation.unless(payout.path("status").asString().equals("returned"), "%s should be returned", payout);
+                if (world.build().atLeast(FeatureLevel.V0_5)) {
+                    JsonNode found = world.client().get("/v1/search/payouts?gateway_operation=" + fact.id());
+                    Violation.unless(
+                            found.at("/payouts/0").equals(payout), "%s should find its payout: %s", fact, found);
+                }
             }
         }
         listed.forEach(fact -> time.count("late fact: " + fact.path("type").asString(), 1));
