@@ -137,6 +137,11 @@ public final class Fields {
         return texts;
     }
 
+    /** With its place in the body, such as {@code legs[0].fee}. */
+    public String nameOf(String name) {
+        return prefix + name;
+    }
+
     public Problem invalid(String name, String rule) {
         return Problem.invalid(prefix + name, rule);
     }

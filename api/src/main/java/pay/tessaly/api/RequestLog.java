@@ -103,7 +103,8 @@ final class RequestLog {
         }
         String path = route.route.path();
         String checkout = path.startsWith("/v1/checkouts/{") ? exchange.target().rawSegment(3) : "";
-        return EventLog.with(known, "checkout", Ids.isValid(checkout) ? checkout : null)
+        return EventLog.with(
+                        known, "checkout", Ids.isValid(checkout) && !CardNumbers.occursIn(checkout) ? checkout : null)
                 .addKeyValue("route", route.route.method() + ' ' + path);
     }
 }

@@ -57,7 +57,10 @@ public final class Target {
 
     private Map<String, List<String>> parameters() {
         if (parameters == null) {
-            parameters = decoded(() -> new QueryStringDecoder(raw).parameters());
+            parameters = decoded(() -> QueryStringDecoder.builder()
+                    .semicolonIsNormalChar(true)
+                    .build(raw)
+                    .parameters());
         }
         return parameters;
     }

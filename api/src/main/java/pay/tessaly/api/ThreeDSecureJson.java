@@ -3,6 +3,7 @@ package pay.tessaly.api;
 import java.util.Set;
 import java.util.regex.Pattern;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.http.WebUrls;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.ThreeDSecure;
@@ -12,16 +13,26 @@ import tools.jackson.core.JsonGenerator;
 public final class ThreeDSecureJson {
     public static final String FIELD = "three_d_secure";
 
-    /** Any scheme, since an app's own is as good as https. */
-    private static final Pattern URL = Pattern.compile("(?=.{1,2048}$)[A-Za-z][A-Za-z0-9+.-]*://[!-~]+");
+    /** Any scheme, since an app's own is as good as https. An app's may have one slash, as RFC 8252 advises. */
+    private static final Pattern URL = Pattern.compile("[A-Za-z][A-Za-z0-9+.-]*:/(/.|[^/]).*");
+
+    private static final int MAX_URL_CHARS = 2048;
 
     private ThreeDSecureJson() {}
 
     public static ThreeDSecure read(Fields order) {
         Fields asked = order.object(FIELD, Set.of("return_url", "timeout_s"));
-        String url = asked.text("return_url");
+        String url;
+        try {
+            url = WebUrls.toAscii(asked.text("return_url"));
+        } catch (IllegalArgumentException wrong) {
+            throw asked.invalid("return_url", String.valueOf(wrong.getMessage()));
+        }
         if (!URL.matcher(url).matches()) {
-            throw asked.invalid("return_url", "must be an absolute URL of up to 2048 ASCII characters");
+            throw asked.invalid("return_url", "must be an absolute URL, such as https://shop.example/paid");
+        }
+        if (url.length() > MAX_URL_CHARS) {
+            throw asked.invalid("return_url", "must be at most " + MAX_URL_CHARS + " characters, once it is escaped");
         }
         return new ThreeDSecure(
                 url, (int) asked.whole("timeout_s", 1, ThreeDSecure.MAX_TIMEOUT_S, ThreeDSecure.DEFAULT_TIMEOUT_S));

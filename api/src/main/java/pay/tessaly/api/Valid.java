@@ -18,6 +18,7 @@ import pay.tessaly.money.journal.Currencies;
 public final class Valid {
 
     private static final int MAX_TOKEN_CHARS = 255;
+    private static final int MAX_REASON_CHARS = 500;
 
     /** ISO 4217 lists these as current, though none is a country's first currency. */
     private static final List<String> SECOND_CURRENCIES =
@@ -35,7 +36,7 @@ public final class Valid {
 
     public static String id(String field, String text) {
         if (!Ids.isValid(text)) {
-            throw Problem.invalid(field, "must be 1 to 64 characters of A-Za-z0-9_.- and start with a letter or digit");
+            throw Problem.invalid(field, Ids.RULE);
         }
         return text;
     }
@@ -68,16 +69,29 @@ public final class Valid {
 
     /** It may be empty. */
     public static String text(String field, String text, int maxChars) {
-        if (text.codePointCount(0, text.length()) > maxChars || !isUnicode(text)) {
+        if (text.codePointCount(0, text.length()) > maxChars) {
             throw Problem.invalid(field, "must be at most " + maxChars + " characters");
+        }
+        if (!isUnicode(text)) {
+            throw Problem.invalid(field, "has half of a surrogate pair, as when a text is cut within an emoji");
         }
         return text;
     }
 
-    /** For any free text that is kept. */
+    /** Why the finance team did something. */
+    public static String reason(String field, String text) {
+        if (text.isBlank()) {
+            throw Problem.invalid(field, "must give the reason, and not be blank");
+        }
+        return text(field, text, MAX_REASON_CHARS);
+    }
+
+    /** For any free text that is kept, and for the ids that a shop chooses. */
     public static void requireNoCardNumber(String field, String text) {
         if (CardNumbers.occursIn(text)) {
-            throw Problem.invalid(field, "looks like a card number, which must never be stored");
+            throw Problem.invalid(
+                    field,
+                    "looks like a card number, which must never be stored; if it is an id, give it a prefix such as id-");
         }
     }
 
@@ -86,10 +100,10 @@ public final class Valid {
     }
 
     public static String paymentMethod(String field, String text) {
-        if (text.isEmpty() || text.codePointCount(0, text.length()) > MAX_TOKEN_CHARS || !isUnicode(text)) {
-            throw Problem.invalid(field, "must be 1 to 255 characters");
+        if (text.isEmpty()) {
+            throw Problem.invalid(field, "must not be empty");
         }
-        return text;
+        return text(field, text, MAX_TOKEN_CHARS);
     }
 
     public static void requireToken(String field, String paymentMethod) {

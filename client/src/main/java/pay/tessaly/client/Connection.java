@@ -3,6 +3,7 @@ package pay.tessaly.client;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -10,6 +11,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
+import java.nio.channels.UnresolvedAddressException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -172,12 +174,16 @@ public final class Connection implements AutoCloseable {
                 unreachableInARow = 0;
             } catch (IOException e) {
                 cause = e;
-                boolean neverSent = e instanceof ConnectException
+                boolean isUnknown = e instanceof UnknownHostException || isUnresolved(e);
+                boolean neverSent = isUnknown
+                        || e instanceof ConnectException
                         || e instanceof HttpConnectTimeoutException
                         || e instanceof SSLHandshakeException;
                 why = (neverSent ? "can't connect to " : "no answer from ")
                         + node
-                        + (e.getMessage() == null ? "" : " (" + e.getMessage() + ")");
+                        + (isUnknown
+                                ? " (its host is unknown)"
+                                : e.getMessage() == null ? "" : " (" + e.getMessage() + ")");
                 mayBeSaved |= isWrite && !neverSent;
                 unreachableInARow = neverSent ? unreachableInARow + 1 : 0;
             }
@@ -195,7 +201,7 @@ public final class Connection implements AutoCloseable {
     /** The request's own timeout ends with the headers, so a body that stalls needs this one. */
     private Reply attempt(String id, String method, String url, String json, Duration timeout)
             throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url))
+        HttpRequest request = HttpRequest.newBuilder(NodeUrls.toCall(url))
                 .header("Authorization", "Bearer " + key)
                 .header("Tpay-Request-Id", id)
                 .header("Content-Type", "application/json")
@@ -212,6 +218,11 @@ public final class Connection implements AutoCloseable {
         } finally {
             answer.cancel(true);
         }
+    }
+
+    private static boolean isUnresolved(Throwable failure) {
+        return failure instanceof UnresolvedAddressException
+                || (failure.getCause() != null && isUnresolved(failure.getCause()));
     }
 
     private static Duration until(long nanos) {

@@ -18,7 +18,7 @@ final class Nodes {
         if (urls.isEmpty()) {
             throw new IllegalArgumentException("expected at least one node's URL");
         }
-        bases = urls.stream().map(Nodes::base).toList();
+        bases = urls.stream().map(NodeUrls::base).toList();
         restsUntilNanos = new long[bases.size()];
         Arrays.fill(restsUntilNanos, System.nanoTime());
         last = ThreadLocalRandom.current().nextInt(bases.size());
@@ -50,15 +50,5 @@ final class Nodes {
                 restsUntilNanos[node] = System.nanoTime() + REST.toNanos();
             }
         }
-    }
-
-    private static String base(URI url) {
-        if (url.getHost() == null
-                || !String.valueOf(url.getScheme()).matches("https?")
-                || url.getRawQuery() != null
-                || url.getRawFragment() != null) {
-            throw new IllegalArgumentException("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'");
-        }
-        return url.toString().replaceFirst("/+$", "");
     }
 }

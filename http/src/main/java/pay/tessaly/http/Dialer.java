@@ -118,7 +118,7 @@ final class Dialer {
     private void shakeHands(Channel channel, SslContext context, Runnable onOpen, Consumer<Throwable> onFailure) {
         long limitMs = handshakeMs;
         long startNs = System.nanoTime();
-        SslHandler handler = context.newHandler(channel.alloc(), origin.host(), origin.port());
+        SslHandler handler = context.newHandler(channel.alloc(), Hosts.withoutRoot(origin.host()), origin.port());
         handler.setHandshakeTimeoutMillis(limitMs);
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {

@@ -106,7 +106,7 @@ public final class NodeCommand implements Callable<Integer> {
         Server server = new Server(
                 config,
                 host,
-                reactor -> options.gateways.stream()
+                reactor -> options.gatewayUrls().stream()
                         .map(url -> endpoint(loops.get(reactor), url, Protocol.NEGOTIATED))
                         .toList(),
                 (reactor, origin) ->

@@ -1,14 +1,16 @@
 package pay.tessaly.node;
 
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.console.SandboxRoutes;
 import pay.tessaly.base.FeatureLevel;
@@ -21,7 +23,9 @@ import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Hosts;
 import pay.tessaly.http.Identity;
+import pay.tessaly.http.WebUrls;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -70,7 +74,7 @@ final class NodeOptions {
             split = ",",
             paramLabel = "URL",
             description = "The card gateway. The number and order of several are fixed by init.")
-    List<URI> gateways;
+    List<String> gateways;
 
     @Mixin
     GatewayOptions declared;
@@ -118,32 +122,31 @@ final class NodeOptions {
     final int loops = Math.min(MAX_DEFAULT_LOOPS, Runtime.getRuntime().availableProcessors());
 
     ServerConfig config() {
-        require(Ids.isValid(name), "--name must be 1 to 64 characters of A-Za-z0-9_.-");
+        require(Ids.isValid(name), "--name " + Ids.RULE);
         require(ShardKinds.ALL.containsAll(roles), "--roles takes orchestrator, ledger or both");
-        gateways.forEach(url -> require(
-                url.getHost() != null && String.valueOf(url.getScheme()).matches("https?"),
-                "--gateway must be an http or https URL, not " + url));
-        gateways.forEach(url -> require(
-                insecure || "https".equals(url.getScheme()) || isLoopback(new InetSocketAddress(url.getHost(), 0)),
-                "--gateway " + url + " would carry plain text over the network; use https, or pass --insecure"));
+        List<URI> gatewayUrls = gatewayUrls();
+        gatewayUrls.forEach(this::requirePrivate);
         String address = address();
+        byte[] literal = NetUtil.createByteArrayFromIpAddressString(
+                PeerNetwork.parse(address).getHostString());
         require(
-                !Set.of("0.0.0.0", "[::]").contains(PeerNetwork.parse(address).getHostString()),
+                literal == null || !Arrays.equals(literal, new byte[literal.length]),
                 "other nodes can't reach " + address + "; set --advertise");
-        join.forEach(PeerNetwork::parse);
+        List<String> seeds =
+                join.stream().map(each -> peerAddress("--join", each)).toList();
         Member self = new Member(name, address, zone, roles, loops, Member.State.ACTIVE);
         return new ServerConfig(
                 new NodeConfig(
                         self,
-                        join,
+                        seeds,
                         new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
                         NodeConfig.LOG_SEGMENT_BYTES,
                         GatewaySettings.of(
-                                gateways, declared.keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
+                                gatewayUrls, declared.keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
                         FeatureLevel.LATEST),
                 adminKey(),
-                secret("TPAY_GATEWAY_KEY"),
-                new WebhookSecret(secret("TPAY_WEBHOOK_SECRET")),
+                bearerKey("TPAY_GATEWAY_KEY"),
+                read("TPAY_WEBHOOK_SECRET is wrong:", secret("TPAY_WEBHOOK_SECRET"), WebhookSecret::new),
                 declared.keyTtlMs(),
                 declared.profile(),
                 new Seal(secret("TPAY_CLUSTER_SECRET")),
@@ -151,12 +154,49 @@ final class NodeOptions {
     }
 
     private String address() {
-        return advertise == null ? listen : advertise;
+        return advertise == null ? peerAddress("--listen", listen) : peerAddress("--advertise", advertise);
+    }
+
+    private String peerAddress(String flag, String written) {
+        String subject = flag + ' ' + written;
+        String address = read(subject, written, Hosts::addressToAscii);
+        if (tls != null) {
+            read(subject, PeerNetwork.parse(address).getHostString(), Hosts::inCertificate);
+        }
+        return address;
+    }
+
+    List<URI> gatewayUrls() {
+        return gateways.stream()
+                .map(url -> read("--gateway", url, WebUrls::parseBase))
+                .toList();
+    }
+
+    private void requirePrivate(URI gateway) {
+        if (!insecure && gateway.getScheme().equals("http")) {
+            InetSocketAddress resolved = new InetSocketAddress(WebUrls.hostOf(gateway), 0);
+            require(
+                    !resolved.isUnresolved(),
+                    "the host of --gateway " + gateway
+                            + " is unknown; if it comes later, use https, or pass --insecure");
+            require(
+                    isLoopback(resolved),
+                    "--gateway " + gateway + " would carry plain text over the network; use https, or pass --insecure");
+        }
+    }
+
+    /** Puts the subject before the reader's refusal. */
+    private static <T> T read(String subject, String written, Function<String, T> reader) {
+        try {
+            return reader.apply(written.strip());
+        } catch (IllegalArgumentException wrong) {
+            throw new IllegalArgumentException(subject + ' ' + wrong.getMessage(), wrong);
+        }
     }
 
     /** An address to listen on. */
     InetSocketAddress local(String address, @Nullable Identity identity) {
-        InetSocketAddress written = PeerNetwork.parse(address);
+        InetSocketAddress written = PeerNetwork.parse(read(address, address, Hosts::addressToAscii));
         InetSocketAddress resolved = new InetSocketAddress(written.getHostString(), written.getPort());
         require(!resolved.isUnresolved(), "the host of " + address + " is unknown");
         require(
@@ -182,11 +222,18 @@ final class NodeOptions {
     }
 
     private static String adminKey() {
-        String key = secret("TPAY_ADMIN_KEY");
+        String key = bearerKey("TPAY_ADMIN_KEY");
         require(
-                key.strip().length() >= MIN_ADMIN_KEY_CHARS,
+                key.length() >= MIN_ADMIN_KEY_CHARS,
                 "TPAY_ADMIN_KEY must have at least " + MIN_ADMIN_KEY_CHARS
                         + " characters; make one with `openssl rand -hex 24`");
+        return key;
+    }
+
+    /** A file's line break may come with it, and no header could carry that. */
+    private static String bearerKey(String variable) {
+        String key = secret(variable).strip();
+        require(key.matches("[ -~]+"), variable + " goes into a header, and so must be printable ASCII");
         return key;
     }
 

@@ -1,7 +1,6 @@
 package pay.tessaly.api.events;
 
 import java.net.URI;
-import java.net.URISyntaxException;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.Comparator;
@@ -19,11 +18,13 @@ import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.backoffice.events.EventQuery;
 import pay.tessaly.backoffice.events.Webhook;
 import pay.tessaly.backoffice.events.WebhookSuspension;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.WebUrls;
 import tools.jackson.core.JsonGenerator;
 
 /** Adds, lists and removes webhooks. */
@@ -31,7 +32,6 @@ public record WebhookRoutes(Seal seal) {
     private static final String WEBHOOKS = "/v1/webhooks";
     private static final int MAX_WEBHOOKS = 16;
     private static final int MAX_URL_CHARS = 2000;
-    private static final int MAX_PORT = 65_535;
     private static final int SECRET_BYTES = 24;
     private static final int MAX_SECRET_CHARS = 128;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -49,6 +49,10 @@ public record WebhookRoutes(Seal seal) {
         String id = exchange.id(3, "id");
         Fields body = exchange.body(Set.of("url", "types", "secret"));
         URI url = url(body);
+        if (url.getHost() == null) {
+            // An older node can't call a host such as one with an underscore.
+            exchange.requireLevel(FeatureLevel.V0_5);
+        }
         List<String> types = body.has("types") ? body.texts("types") : Event.TYPES;
         if (!Event.TYPES.containsAll(types)) {
             throw body.invalid("types", "must be among " + String.join(", ", Event.TYPES));
@@ -99,19 +103,16 @@ public record WebhookRoutes(Seal seal) {
     }
 
     private static URI url(Fields body) {
+        URI url;
         try {
-            URI url = new URI(new URI(body.text("url")).toASCIIString());
-            if (url.getHost() != null
-                    && url.getUserInfo() == null
-                    && url.getPort() <= MAX_PORT
-                    && ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))
-                    && url.toString().length() <= MAX_URL_CHARS) {
-                return url;
-            }
-        } catch (URISyntaxException _) {
-            // Answered below.
+            url = WebUrls.parse(body.text("url"));
+        } catch (IllegalArgumentException wrong) {
+            throw body.invalid("url", String.valueOf(wrong.getMessage()));
         }
-        throw body.invalid("url", "must be an http or https URL with no user name, such as https://shop.example/hooks");
+        if (url.toString().length() > MAX_URL_CHARS) {
+            throw body.invalid("url", "must be at most " + MAX_URL_CHARS + " characters, once it is escaped");
+        }
+        return url;
     }
 
     private static String secret(Fields body) {

@@ -29,7 +29,6 @@ final class Ledgers {
     static final int MAX_LIMIT = 1000;
 
     private static final int DEFAULT_LIMIT = 100;
-    private static final int MAX_REASON_CHARS = 500;
 
     private Ledgers() {}
 
@@ -59,12 +58,9 @@ final class Ledgers {
     }
 
     static String reason(Fields body) {
-        String reason = body.text("reason");
-        if (reason.isBlank()
-                || reason.codePoints().count() > MAX_REASON_CHARS
-                || reason.codePoints()
-                        .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
-            throw body.invalid("reason", "must be one line of 1 to " + MAX_REASON_CHARS + " characters");
+        String reason = Valid.reason("reason", body.text("reason"));
+        if (reason.chars().anyMatch(each -> each != '\t' && Character.isISOControl(each))) {
+            throw body.invalid("reason", "must be one line, with no control character");
         }
         return reason;
     }

@@ -9,6 +9,7 @@ import pay.tessaly.api.NoteViews;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.RulesForNew;
+import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
@@ -57,7 +58,10 @@ public final class FullRefundCall {
         RefundNote note = Notes.ofRefund(exchange, body);
         new RulesForNew(exchange, shard(), new Query.Find(FullRefund.key(checkout, id), Query.Until.NOW, 0))
                 .check(
-                        () -> Notes.requireNoCardNumber(note),
+                        () -> {
+                            Valid.requireNoCardNumber("id", id);
+                            Notes.requireNoCardNumber(note);
+                        },
                         saved -> Notes.isSaved(
                                 note, FullRefund.Shown.read(saved).refund().note()),
                         () -> resent.write(

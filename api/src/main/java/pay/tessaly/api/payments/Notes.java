@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Map;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
 import pay.tessaly.api.Valid;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.money.checkout.Metadata;
@@ -24,7 +25,7 @@ final class Notes {
         int bytes = 0;
         for (Map.Entry<String, String> pair : pairs.entrySet()) {
             if (!Ids.isValid(pair.getKey())) {
-                throw body.invalid("metadata", "must have names of 1 to 64 characters of A-Za-z0-9_.-, as ids have");
+                throw Problem.invalid("a name in metadata", Ids.RULE);
             }
             // An error must not repeat a name that is a card number.
             String value = Valid.text("a value of metadata", pair.getValue(), MAX_TEXT_CHARS);

@@ -1,13 +1,12 @@
 package pay.tessaly.api.payments;
 
-import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.finance.Times;
 import pay.tessaly.money.journal.Deferral;
 
 /** Reads when an order's legs become payable. */
@@ -42,14 +41,10 @@ final class PayableFields {
     }
 
     private static long timeMs(Fields leg) {
-        try {
-            Instant time = OffsetDateTime.parse(leg.text(AT)).toInstant();
-            if (!time.isBefore(EARLIEST) && time.isBefore(LATEST)) {
-                return time.plusNanos(999_999).toEpochMilli();
-            }
-        } catch (DateTimeException _) {
-            // Answered below.
+        long atMs = Times.timeMs(leg.nameOf(AT), leg.text(AT), "a time such as 2027-01-31T09:30:00Z");
+        if (atMs < EARLIEST.toEpochMilli() || atMs > LATEST.toEpochMilli()) {
+            throw leg.invalid(AT, "must be in the years 2000 to 9998");
         }
-        throw leg.invalid(AT, "must be a time from the year 2000 on, such as 2027-01-31T09:30:00Z");
+        return atMs;
     }
 }

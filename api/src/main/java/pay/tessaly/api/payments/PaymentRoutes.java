@@ -91,6 +91,8 @@ public final class PaymentRoutes {
         call.checkIfNew(
                 () -> {
                     Valid.requireInUse("currency", order.currency());
+                    Valid.requireNoCardNumber("id", exchange.target().segment(3));
+                    Valid.requireNoCardNumber("shopper", order.shopper());
                     Valid.requireToken("payment_method", order.paymentMethod());
                     Notes.requireNoCardNumber(order.metadata());
                 },
@@ -153,7 +155,10 @@ public final class PaymentRoutes {
                 body.amount("amount"),
                 Notes.ofRefund(exchange, body));
         call.checkIfNew(
-                () -> Notes.requireNoCardNumber(asked.note()),
+                () -> {
+                    Valid.requireNoCardNumber("id", exchange.target().segment(5));
+                    Notes.requireNoCardNumber(asked.note());
+                },
                 saved -> Notes.isSaved(asked.note(), saved.note()),
                 () -> call.write(asked, resent));
     }
@@ -161,14 +166,13 @@ public final class PaymentRoutes {
     private static void payOut(Exchange exchange, ResentPayments resent) {
         SagaCall<Payout> call = payout(exchange);
         Fields body = exchange.body(Set.of("currency", "amount"));
-        call.write(
-                new LedgerCommand.PayOut(
-                        exchange.target().segment(3),
-                        exchange.target().segment(5),
-                        body.currency("currency"),
-                        body.amount("amount"),
-                        origin(exchange)),
-                resent);
+        var asked = new LedgerCommand.PayOut(
+                exchange.target().segment(3),
+                exchange.target().segment(5),
+                body.currency("currency"),
+                body.amount("amount"),
+                origin(exchange));
+        call.checkIfNew(() -> Valid.requireNoCardNumber("id", asked.id()), _ -> true, () -> call.write(asked, resent));
     }
 
     /** For a checkout or a payout, whose owner is the path's first id. */

@@ -1,6 +1,5 @@
 package pay.tessaly.api.payments;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,6 +11,7 @@ import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.backoffice.search.Term;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.InspectionQuery;

@@ -21,7 +21,6 @@ import pay.tessaly.money.reconcile.ReconcileCommand;
 final class BreakResolution {
     private static final String DIRECTION_RULE =
             "must say what the row did to the money at the gateway: in, out or none";
-    private static final int MAX_NOTE_CHARS = 500;
     private static final int MAX_POSTING_POLLS = 40;
 
     private final Exchange exchange;
@@ -43,10 +42,7 @@ final class BreakResolution {
             case "seller" -> Break.Resolution.SELLER;
             default -> throw body.invalid("resolution", "must be write_off or seller");
         };
-        note = body.text("note");
-        if (note.isBlank() || note.length() > MAX_NOTE_CHARS) {
-            throw body.invalid("note", "must give the reason, in 1 to " + MAX_NOTE_CHARS + " characters");
-        }
+        note = Valid.reason("note", body.text("note"));
         version = (int) body.whole("version", 1, Integer.MAX_VALUE, 0);
         direction = body.has("direction") ? direction(exchange, body) : null;
         boolean givesMoney = body.has("currency") || body.has("amount");

@@ -82,7 +82,7 @@ schemas:
     description: Lets the gateway challenge the shopper. Without it, a card that needs a challenge is declined.
     required: [return_url]
     properties:
-      return_url: {type: string, maxLength: 2048, description: Where the shopper is sent after the challenge.}
+      return_url: {type: string, maxLength: 2048, description: "Where the shopper is sent after the challenge. What isn't ASCII is escaped, and its host put in Punycode."}
       timeout_s:
         type: integer
         minimum: 1

@@ -24,6 +24,7 @@ import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Protocol;
 import pay.tessaly.http.Request;
+import pay.tessaly.http.WebUrls;
 import pay.tessaly.node.GatewayOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -105,8 +106,10 @@ public final class CheckGatewayCommand implements Callable<Integer> {
 
     /** The findings by their checks' names. */
     public Map<String, Finding> run(UnaryOperator<@Nullable String> environment) {
-        if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
-            throw CommandFailure.misuse("the adapter must be an http or https URL, not " + url);
+        try {
+            url = WebUrls.parseBase(url.toString());
+        } catch (IllegalArgumentException wrong) {
+            throw CommandFailure.misuse("the adapter's URL " + wrong.getMessage());
         }
         if (samples < 1 || samples > MAX_SAMPLES || watchS < 1) {
             throw CommandFailure.misuse("--samples must be 1 to " + MAX_SAMPLES + ", and --watch at least 1");

@@ -14,12 +14,12 @@ import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Folders;
 import pay.tessaly.cluster.directory.Refounding;
 import pay.tessaly.cluster.host.Disk;
-import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Hosts;
 
 /** The folder that a restore fills, with a data folder for each node of a new cluster. */
 final class NodeFolders {
@@ -114,9 +114,12 @@ final class NodeFolders {
     /** The node reports its real zone, roles and cores when it starts, and the directory then moves shards to suit. */
     private static Member member(String name, String address) {
         if (!Ids.isValid(name)) {
-            throw CommandFailure.misuse("a node's name is 1 to 64 characters of A-Za-z0-9_.-, not " + name);
+            throw CommandFailure.misuse("the node's name " + name + ' ' + Ids.RULE);
         }
-        PeerNetwork.parse(address);
-        return new Member(name, address, "", ShardKinds.ALL, 1, Member.State.ACTIVE);
+        try {
+            return new Member(name, Hosts.addressToAscii(address), "", ShardKinds.ALL, 1, Member.State.ACTIVE);
+        } catch (IllegalArgumentException wrong) {
+            throw CommandFailure.misuse("the address " + address + ' ' + wrong.getMessage());
+        }
     }
 }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import pay.tessaly.client.NodeUrls;
 import pay.tessaly.http.Trust;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -30,6 +31,7 @@ public final class AdminClient {
     private static final Map<SSLContext, HttpClient> CLIENTS = new ConcurrentHashMap<>();
 
     private final URI url;
+    private final String base;
     private final String key;
 
     /** A status of 0 means that no answer came. */
@@ -65,9 +67,7 @@ public final class AdminClient {
     }
 
     public AdminClient(URI url, String key) {
-        if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
-            throw CommandFailure.misuse("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'");
-        }
+        base = NodeUrls.base(url);
         this.url = url;
         this.key = key;
     }
@@ -86,14 +86,14 @@ public final class AdminClient {
     }
 
     public Answer send(String method, String path, String json) throws InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
+        HttpRequest.Builder request = HttpRequest.newBuilder()
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + key)
                 .header("Content-Type", "application/json")
-                .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json))
-                .build();
+                .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));
         try {
-            HttpResponse<String> response = http().send(request, BodyHandlers.ofString());
+            HttpResponse<String> response =
+                    http().send(request.uri(NodeUrls.toCall(base + path)).build(), BodyHandlers.ofString());
             return new Answer(response.statusCode(), response.body(), response.headers());
         } catch (IOException e) {
             if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)

@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bouncycastle.util.IPAddress;
 import pay.tessaly.cli.local.Authority;
 import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.http.Hosts;
 import pay.tessaly.http.Trust;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,8 +25,7 @@ import picocli.CommandLine.Parameters;
         description = "Make a certificate for each node. On first use it also makes the authority that signs them.",
         footer = {"", "Example: tpay certs --dir certs n1=10.0.0.1 n2=10.0.0.2 n3=10.0.0.3,pay.example.com"})
 public final class CertsCommand implements Callable<Integer> {
-    private static final Pattern NODE = Pattern.compile("(?!ca\\.(?:crt|key)=)([A-Za-z0-9][\\w.-]{0,63})=(.+)");
-    private static final Pattern HOST_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
+    private static final Pattern NODE = Pattern.compile("([^=]+)=(.+)");
 
     @Option(
             names = "--dir",
@@ -49,13 +51,17 @@ public final class CertsCommand implements Callable<Integer> {
         Map<String, List<String>> hostsByNode = new LinkedHashMap<>();
         for (String node : nodes) {
             Matcher parts = NODE.matcher(node);
-            List<String> hosts = parts.matches() ? List.of(parts.group(2).split(",", -1)) : List.of("");
-            if (!hosts.stream()
-                    .allMatch(host ->
-                            IPAddress.isValid(host) || HOST_NAME.matcher(host).matches())) {
-                throw CommandFailure.misuse("expected NAME=HOST with no port, such as n1=10.0.0.1, but found " + node);
+            if (!parts.matches()) {
+                throw CommandFailure.misuse("expected NAME=HOST, such as n1=10.0.0.1, but found " + node);
             }
-            hostsByNode.put(parts.group(1), hosts);
+            if (!Ids.isValid(parts.group(1)) || parts.group(1).matches("ca\\.(crt|key)")) {
+                throw CommandFailure.misuse("a node's name " + Ids.RULE + ", and be no file of the authority's");
+            }
+            hostsByNode.put(
+                    parts.group(1),
+                    Stream.of(parts.group(2).split(",", -1))
+                            .map(host -> certified(node, host.strip()))
+                            .toList());
         }
         Authority authority = new Authority(folder);
         for (var node : hostsByNode.entrySet()) {
@@ -66,5 +72,20 @@ public final class CertsCommand implements Callable<Integer> {
         System.out.println(
                 "Keep " + folder.resolve("ca.key") + " off the nodes. It is needed only to make more certificates.");
         return 0;
+    }
+
+    private static String certified(String node, String host) {
+        if (IPAddress.isValid(host)) {
+            return host;
+        }
+        if (host.matches(".*(/.*|:[0-9]+)")) {
+            throw CommandFailure.misuse(node + " must have hosts with no port or scheme, such as n1=10.0.0.1");
+        }
+        String wildcard = host.startsWith("*.") ? "*." : "";
+        try {
+            return wildcard + Hosts.inCertificate(Hosts.toAscii(host.substring(wildcard.length())));
+        } catch (IllegalArgumentException wrong) {
+            throw CommandFailure.misuse(node + ' ' + wrong.getMessage());
+        }
     }
 }

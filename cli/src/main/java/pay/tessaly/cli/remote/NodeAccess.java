@@ -13,6 +13,7 @@ import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.cli.local.UpState;
 import pay.tessaly.client.Connection;
 import pay.tessaly.client.Retries;
+import pay.tessaly.http.WebUrls;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
@@ -75,9 +76,9 @@ public final class NodeAccess {
 
     private static URI parse(String url) {
         try {
-            return URI.create(url);
-        } catch (IllegalArgumentException _) {
-            throw CommandFailure.misuse("expected a URL such as http://127.0.0.1:7101, but found '" + url + "'");
+            return WebUrls.parseBase(url);
+        } catch (IllegalArgumentException wrong) {
+            throw CommandFailure.misuse("expected a URL such as http://127.0.0.1:7101; this one " + wrong.getMessage());
         }
     }
 

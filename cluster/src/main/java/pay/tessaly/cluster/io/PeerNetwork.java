@@ -27,7 +27,6 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -114,13 +113,11 @@ public final class PeerNetwork implements Network {
                 loops.stream().<Map<String, Accepted>>map(_ -> new HashMap<>()).toList();
     }
 
-    /** Reads {@code HOST:PORT}, without looking the host up. */
+    /** Splits a sound {@code HOST:PORT}, without looking the host up. */
     public static InetSocketAddress parse(String address) {
-        URI uri = URI.create("tcp://" + address);
-        if (uri.getHost() == null || uri.getPort() < 0) {
-            throw new IllegalArgumentException("expected HOST:PORT, found " + address);
-        }
-        return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
+        int colon = address.lastIndexOf(':');
+        return InetSocketAddress.createUnresolved(
+                address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
     }
 
     /** Turns away nodes whose build is older than what this gives at the time. */
@@ -299,7 +296,7 @@ public final class PeerNetwork implements Network {
                                             ? tls.accepting.newHandler(channel.alloc())
                                             : tls.dialling.newHandler(
                                                     channel.alloc(),
-                                                    peer.getHostString().replaceAll("[\\[\\]]", ""),
+                                                    peer.getHostString().replaceAll("[\\[\\]]|\\.$", ""),
                                                     peer.getPort()));
                 }
                 channel.pipeline()

@@ -42,7 +42,7 @@ public record GatewayOperation(
     private static final Pattern DECLINE_CODE = Pattern.compile("[ -~]{1,64}");
 
     /** A shop sends its shopper there, so no other scheme is passed on. */
-    private static final Pattern ACTION_URL = Pattern.compile("(?=.{1,2048}$)https?://[!-~]+");
+    private static final Pattern ACTION_URL = Pattern.compile("(?=.{1,2048}$)(?i:https?)://[!-~]+");
 
     /** The operation in a callback. */
     public static GatewayOperation ofCallback(byte[] body) {

@@ -17,12 +17,7 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
     private static final String ADDRESSES = "gateways";
 
     public static GatewaySettings of(List<URI> urls, long keyTtlMs, boolean mayStartEmpty) {
-        return new GatewaySettings(
-                urls.stream()
-                        .map(url -> url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort()))
-                        .toList(),
-                keyTtlMs,
-                mayStartEmpty);
+        return new GatewaySettings(urls.stream().map(URI::getRawAuthority).toList(), keyTtlMs, mayStartEmpty);
     }
 
     @Override

@@ -2,6 +2,9 @@ package pay.tessaly.engine.shard;
 
 /** The form of the ids that callers choose. */
 public final class Ids {
+    /** It follows the name of what broke it. */
+    public static final String RULE = "must be 1 to 64 characters of A-Za-z0-9_.- and start with a letter or digit";
+
     private static final int MAX_ID_CHARS = 64;
 
     private Ids() {}

@@ -51,6 +51,25 @@ class RepeatedRequestTest {
     }
 
     @Test
+    void soCanOneWhoseIdAndShopperAreCardNumbers() {
+        World world = foundedAt(FeatureLevel.LATEST);
+        String card = "4111111111111111";
+        Order order = new Order(card, "USD", "tok", 900, false, List.of(new Order.Leg("s", Split.whole(900))));
+        Reactor reactor = world.anyMachine().node().reactors().getFirst();
+        int shard = reactor.view().placement().owner(ShardKinds.CHECKOUT, card).id();
+        reactor.loop().execute(() -> reactor.router().write(shard, new CheckoutCommand.Submit(card, order), _ -> {}));
+        time.passMs(3000);
+
+        String body = ORDER.formatted("USD", "tok").replace("\"u\"", '"' + card + '"');
+        assertThat(world.client().await("PUT", "/v1/checkouts/" + card, body).text("status"))
+                .isEqualTo("completed");
+        assertThat(world.client()
+                        .await("PUT", "/v1/checkouts/" + card + "/full-refunds/r?wait=9", "{}")
+                        .text("status"))
+                .isEqualTo("succeeded");
+    }
+
+    @Test
     void soCanAHold() {
         World world = foundedAt(FeatureLevel.LATEST);
         var place = new FinanceCommand.PlaceHold("s", "old", "4242424242424242", "admin");

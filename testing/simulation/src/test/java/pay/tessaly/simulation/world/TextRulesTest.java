@@ -1,0 +1,91 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The API takes each valid text, and names the true cause when it refuses one. */
+class TextRulesTest {
+    private static final String CARD = "4111111111111111";
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world = new World(time, Shape.small(time).withNodes(3, 0));
+
+    TextRulesTest() {
+        world.found();
+    }
+
+    private static String order(String shopper, String more) {
+        return "{'shopper':'%s','currency':'USD','payment_method':'tok','legs':[{'seller':'s','amount':900}]%s}"
+                .formatted(shopper, more);
+    }
+
+    private Reply send(String method, String target, String json) {
+        return world.client().await(method, target, json.replace('\'', '"'));
+    }
+
+    private Reply takes(String method, String target, String json) {
+        Reply reply = send(method, target, json);
+        assertThat(reply.status()).as("%s %s: %s", target, json, reply).isBetween(200, 202);
+        return reply;
+    }
+
+    private void refuses(String method, String target, String json, String cause) {
+        Reply reply = send(method, target, json);
+        assertThat(reply.status()).as(target).isEqualTo(422);
+        assertThat(reply.text("detail")).contains(cause).doesNotContain(CARD);
+    }
+
+    @Test
+    void aCardNumberIsNoIdAndABarcodeIsNoCardNumber() {
+        takes("PUT", "/v1/checkouts/c?wait=9", order("u", ""));
+        refuses("PUT", "/v1/checkouts/" + CARD, order("u", ""), "id looks like a card number");
+        refuses("PUT", "/v1/checkouts/d", order("4111-1111-1111-1111", ""), "shopper looks like a card number");
+        refuses("PUT", "/v1/checkouts/c/refunds/" + CARD, "{'seller':'s','amount':1}", "card number");
+        refuses("PUT", "/v1/checkouts/c/full-refunds/" + CARD, "{}", "card number");
+        refuses("PUT", "/v1/sellers/s/payouts/" + CARD, "{'currency':'USD','amount':1}", "card number");
+        takes(
+                "PUT",
+                "/v1/checkouts/id-" + CARD,
+                order("4034737377742", ",'metadata':{'ean':'4034737377742','note':'parcel 30344005876079 lost'}"));
+    }
+
+    @Test
+    void lengthsAreInCharacters() {
+        String hold = "/v1/sellers/s/payout-holds/h";
+        refuses("PUT", hold, "{'reason':'%s'}".formatted("😀".repeat(501)), "at most 500 characters");
+        refuses("PUT", hold, "{'reason':'cut \\ud83d'}", "half of a surrogate pair");
+        refuses("PUT", hold, "{'reason':'two\\nlines'}", "one line");
+        refuses("PUT", hold, "{'reason':' '}", "blank");
+        takes("PUT", hold, "{'reason':'\\t%s'}".formatted("😀".repeat(499)));
+        refuses("PUT", "/v1/checkouts/c", order("u", ",'metadata':{'_ga':'1'}"), "start with a letter or digit");
+        Reply resolved = send(
+                "POST",
+                "/v1/reconciliation/breaks/b1-1/resolve",
+                "{'resolution':'seller','note':'%s'}".formatted("😀".repeat(500)));
+        assertThat(resolved.status()).isEqualTo(404);
+    }
+
+    @Test
+    void aTimeIsTakenAsItArrivesInAQuery() {
+        String journal = "/v1/journal?from=";
+        takes("GET", journal + "2027-01-01T00:00:00+01:00", "");
+        takes("GET", journal + "2027-01-01%2000:00:00-0500", "");
+        takes("GET", journal + "2027-01-01t00:00z", "");
+        refuses("GET", journal + "2027-01-01T00:00:00", "", "needs Z or an offset");
+        refuses("GET", journal + "2027-02-30", "", "doesn't exist");
+        takes("GET", "/v1/search/checkouts?gateway_operation=a;b", "");
+    }
+
+    @Test
+    void aReturnUrlMayBeAnAppsOrInAnyScript() {
+        String secure = ",'three_d_secure':{'return_url':'%s'}";
+        takes("PUT", "/v1/checkouts/app", order("u", secure.formatted("example.shop:/paid")));
+        assertThat(takes("PUT", "/v1/checkouts/web", order("u", secure.formatted("https://bücher.example/für")))
+                        .toString())
+                .contains("https://xn--bcher-kva.example/f%C3%BCr");
+        refuses("PUT", "/v1/checkouts/c", order("u", secure.formatted("/paid")), "absolute URL");
+        refuses("PUT", "/v1/checkouts/c", order("u", secure.formatted("https://s/a b")), "has a space");
+        refuses("PUT", "/v1/webhooks/w", "{'url':'https://s/%s'}".formatted("a".repeat(2000)), "at most 2000");
+    }
+}
