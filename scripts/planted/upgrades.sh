@@ -2,3 +2,4 @@
 # Sourced by plant-bugs.sh.
 # The step from an older release.
 plant serves-before-outbox inherited-outbox legacy/InheritedOutbox 'outbox.size() == 0' true
+plant level-rises-early upgrade directory/Supervisor 'all : all.atFloor()' 'all : all'

@@ -1,4 +1,4 @@
-// A cluster of an older build is upgraded one node at a time, with open holds and late facts that the old build can't book.
+// A cluster of an older build is upgraded, with open holds and late facts. One of 0.4 or later goes a node at a time, and an older one stops and starts.
 import { readFileSync } from "node:fs";
 import { splitThroughOutage } from "./growing.mjs";
 import { addRows, failLate } from "./late-facts.mjs";
@@ -14,7 +14,7 @@ async function parkedHolds(rig) {
 }
 
 /** @param {Stage} stage */
-export async function upgrade(stage) {
+async function roll(stage) {
   const { rig, dice, step } = stage;
   const [first = "", ...others] = rig.names();
   const crashed = dice.pick(others);
@@ -31,8 +31,34 @@ export async function upgrade(stage) {
     await restart(first);
     await restart(first, rig.oldBuild);
   });
-  await step("the nodes are upgraded, one of them by a kill, and the holds are parked", async () => {
+  await step("the nodes are upgraded, one of them by a kill", async () => {
     for (const name of [first, ...others]) await restart(name);
+  });
+}
+
+/** @param {Stage} stage */
+async function stopAndStart(stage) {
+  const { rig, dice, step } = stage;
+  await addRows(stage);
+  await step("a node that is upgraded alone turns the others away, and says why", async () => {
+    const name = dice.pick(rig.names());
+    await rig.kill(name, "SIGTERM");
+    rig.start(name);
+    await until("it says so", 30, async () => readFileSync(`${rig.folder}/${name}.log`, "utf8").includes("Stop all nodes"));
+  });
+  await step("all nodes are killed, and start on the new build", async () => {
+    await Promise.all(rig.names().map((name) => rig.kill(name, "SIGKILL")));
+    for (const name of rig.names()) rig.start(name);
+    await rig.whole();
+    await addRows(stage);
+  });
+}
+
+/** @param {Stage} stage */
+export async function upgrade(stage) {
+  const { rig, dice, step } = stage;
+  await (rig.isFoundedOn("0.2") || rig.isFoundedOn("0.3") ? stopAndStart : roll)(stage);
+  await step("the holds are parked", async () => {
     await until("holds are parked", 10, async () => (await parkedHolds(rig)) > 100);
     stage.script.oldUntil = now();
     stage.traffic.optsIn = true;
@@ -43,7 +69,7 @@ export async function upgrade(stage) {
     await rig.bounce(name, () => rig.tpayOf(rig.oldBuild, ...rig.nodeCommand(name)).catch(() => {}));
     await rig.whole();
     const said = readFileSync(`${rig.folder}/commands.log`, "utf8");
-    if (!/version 2, but this release reads/.test(said)) throw new Error(`it said: ${said.slice(-500)}`);
+    if (!/version \d+, but this release reads/.test(said)) throw new Error(`it said: ${said.slice(-500)}`);
   });
   await step("all nodes are killed, and replay logs that span the upgrade", async () => {
     await Promise.all(rig.names().map((name) => rig.bounce(name)));
