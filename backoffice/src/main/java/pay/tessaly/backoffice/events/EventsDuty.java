@@ -6,15 +6,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.leader.ShardContext;
@@ -75,7 +74,7 @@ public final class EventsDuty implements Duty {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command, Encoder logged) {
+    public Decision admit(Decoder command) {
         throw new MalformedException("only a shard's own leader moves its webhooks on");
     }
 

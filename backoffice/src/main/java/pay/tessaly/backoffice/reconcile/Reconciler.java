@@ -10,12 +10,12 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
@@ -266,8 +266,12 @@ final class Reconciler implements Duty {
     }
 
     @Override
-    public @Nullable Answer screen(Decoder command, Encoder logged) {
-        return switch (ReconcileCommand.read(command)) {
+    public Decision admit(Decoder command) {
+        return Decision.commitUnless(screen(ReconcileCommand.read(command)));
+    }
+
+    private @Nullable Answer screen(ReconcileCommand command) {
+        return switch (command) {
             case ReconcileCommand.TakeBack fact -> redirect(fact.parent().owner());
             case ReconcileCommand.Reinstate record -> redirect(record.checkout());
             case ReconcileCommand.BookRow row -> redirect(row.row().id());

@@ -1,9 +1,7 @@
 package pay.tessaly.engine.part;
 
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 
@@ -16,13 +14,7 @@ public interface Duty {
     long YIELD_AT_BACKLOG_MS = 100;
 
     /** See {@link pay.tessaly.cluster.statemachine.LeaderRole#admit}. */
-    default Decision admit(Decoder command) {
-        return Decision.commitUnless(screen(command, new Encoder()));
-    }
-
-    default @Nullable Answer screen(Decoder command, Encoder logged) {
-        throw new UnsupportedOperationException();
-    }
+    Decision admit(Decoder command);
 
     /** Called once the state has every write that was acknowledged before the query was sent. */
     void read(Decoder query, Consumer<Answer> reply);
