@@ -124,12 +124,16 @@ final class GatewayBacklog {
         int count = 0;
         for (Priority each : Priority.OPERATIONS) {
             if (failTogether(each, priority)) {
-                count += place == Service.ANY_PLACE
-                        ? totals.open(each, OVERDUE)
-                        : totals.overdue.getOrDefault(new Service(place, each), 0);
+                count += overdueOf(each, place);
             }
         }
         return count;
+    }
+
+    private int overdueOf(Priority priority, int place) {
+        return place == Service.ANY_PLACE
+                ? totals.open(priority, OVERDUE)
+                : totals.overdue.getOrDefault(new Service(place, priority), 0);
     }
 
     /** A gateway that answers no payouts may still take checkouts and refunds, and so on. A checkout needs both its steps. */
@@ -137,19 +141,31 @@ final class GatewayBacklog {
         return one == other || !(one.isTransfer() || other.isTransfer());
     }
 
-    /** A slow gateway rightly has more calls open: a checkout's two steps take its latency twice. */
+    /**
+     * A slow gateway rightly has more calls open: a checkout's two steps take its latency twice. The pace is that of all gateways,
+     * so those that have overdue calls share it equally, and none answers for another's backlog.
+     */
     boolean isTooLongForOutage(Priority priority, int place) {
         if (overdue(priority, place) <= STRAY_OVERDUE_CALLS) {
             return false;
         }
+        int sharers = place == Service.ANY_PLACE ? 1 : placesInOutage(priority);
         // In an outage of everything, all that is overdue comes back at once.
         double owed = 0;
         for (Priority each : Priority.OPERATIONS) {
             boolean counts =
                     failTogether(each, priority) || overdue(Priority.AUTHORIZATION, place) > STRAY_OVERDUE_CALLS;
-            owed += calls(each, totals.open(each, ACTIVE) + (counts ? totals.open(each, OVERDUE) : 0));
+            owed += calls(each, totals.open(each, ACTIVE) + (counts ? sharers * overdueOf(each, place) : 0));
         }
         return owed > Math.max(MIN_PACE_PER_S, peakSettled.perS()) * (MAX_OUTAGE_BACKLOG_S + 2 * latencyS);
+    }
+
+    private int placesInOutage(Priority priority) {
+        return (int) totals.overdue.keySet().stream()
+                .mapToInt(Service::place)
+                .distinct()
+                .filter(place -> overdue(priority, place) > STRAY_OVERDUE_CALLS)
+                .count();
     }
 
     boolean isRefusedAlone(Priority priority) {

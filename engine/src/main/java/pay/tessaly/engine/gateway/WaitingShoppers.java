@@ -52,6 +52,12 @@ public final class WaitingShoppers {
      */
     private static final int MAX_USELESS_LAST_LOOKS = 20;
 
+    /**
+     * A pass with no date counts if a read has shown it by this long after the deadline. So the last read is then the deadline:
+     * it misses no pass that was in time, and takes one that is late only if that came before the wait was given up.
+     */
+    private static final long UNDATED_GRACE_MS = 1000;
+
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final Predicate<String> mustWait;
@@ -296,13 +302,19 @@ public final class WaitingShoppers {
         return answer == null || answer instanceof GatewayResult.Decided;
     }
 
-    /** A pass was made no later than now, and no later than the gateway says. */
     private boolean passedInTime(Wait wait, GatewayResult answer) {
         return answer instanceof GatewayResult.Decided decided
                 && decided.succeeded()
                 && decided.operation().equals(wait.challenge.operation())
-                && !wait.challenge.hasExpired(
-                        Math.min(decided.passedAtMs(), dispatcher.loop().wallMs()));
+                && !wait.challenge.hasExpired(countsAsPassedMs(decided));
+    }
+
+    /** A pass was made no later than now, and no later than the gateway says. */
+    private long countsAsPassedMs(GatewayResult.Decided pass) {
+        long wallMs = dispatcher.loop().wallMs();
+        return pass.passedAtMs() == GatewayResult.Decided.UNTOLD
+                ? wallMs - UNDATED_GRACE_MS
+                : Math.min(pass.passedAtMs(), wallMs);
     }
 
     private @Nullable Wait waitOf(String id) {

@@ -19,10 +19,14 @@ class GatewayCapacityTest {
     private final GatewayCapacity capacity = new GatewayCapacity(0);
 
     private void open(int calls, Priority priority, State state) {
+        open(calls, new Service(0, priority), state);
+    }
+
+    private void open(int calls, Service service, State state) {
         CallCounts counts = new CallCounts();
         for (int i = 0; i < calls; i++) {
-            counts.opened(new Service(0, priority));
-            counts.moved(new Service(0, priority), State.ACTIVE, state);
+            counts.opened(service);
+            counts.moved(service, State.ACTIVE, state);
         }
         capacity.report(counts, loop.nowMs);
     }
@@ -286,6 +290,23 @@ class GatewayCapacityTest {
         loop.nowMs = 600_000;
         assertThat(ask(Priority.AUTHORIZATION)).isNull();
         open(3000, Priority.CAPTURE, State.OVERDUE);
+        assertThat(ask(Priority.AUTHORIZATION)).contains("isn't answering");
+    }
+
+    @Test
+    void aFewLostCallsDoNotMakeAHealthyGatewayAnswerForADeadOnesBacklog() {
+        open(1000, new Service(1, Priority.CAPTURE), State.OVERDUE);
+        open(20, Priority.CAPTURE, State.OVERDUE);
+
+        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+        assertThat(capacity.admit(Priority.AUTHORIZATION, 1, 1, TIMEOUT_MS, 0)).contains("isn't answering");
+    }
+
+    @Test
+    void twoDeadGatewaysShareOneBacklog() {
+        open(200, new Service(1, Priority.CAPTURE), State.OVERDUE);
+        open(200, Priority.CAPTURE, State.OVERDUE);
+
         assertThat(ask(Priority.AUTHORIZATION)).contains("isn't answering");
     }
 }

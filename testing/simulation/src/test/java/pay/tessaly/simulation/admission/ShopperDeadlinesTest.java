@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.admission;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -172,6 +174,11 @@ class ShopperDeadlinesTest extends ShopWorld {
     }
 
     private String endingAfter(String button, long beforeDeadlineMs) {
+        return endingAfter(button, beforeDeadlineMs, 0);
+    }
+
+    /** @param slowMs how long the reads of a pass take */
+    private String endingAfter(String button, long beforeDeadlineMs, long slowMs) {
         List<Request> requests = new ArrayList<>();
         world.gateway().onCall((_, request) -> requests.add(request));
         Reply waiting = challenge("order", 20);
@@ -180,6 +187,7 @@ class ShopperDeadlinesTest extends ShopWorld {
         time.passMs(expiresMs - beforeDeadlineMs - Timeline.EPOCH_MS - time.nowMs());
         press(waiting, button);
         if (button.equals("pass")) {
+            world.gateway().delayIntercepted(slowMs);
             hidePassedAt(
                     requests.stream()
                             .filter(each -> each.method().equals("POST"))
@@ -214,10 +222,23 @@ class ShopperDeadlinesTest extends ShopWorld {
         assertThat(endingAfter("fail", 1500)).isEqualTo("compensated authorization_declined");
     }
 
-    /** It looks just like one that is a moment late, which must not be charged. */
+    @ParameterizedTest
+    @ValueSource(longs = {900, 150, 1})
+    void anUnreportedAndUndatedPassCountsInTheLastSecond(long beforeDeadlineMs) {
+        assertThat(endingAfter("pass", beforeDeadlineMs)).isEqualTo("completed");
+    }
+
+    @Test
+    void anUndatedPassThatIsOverASecondLateIsNeverCharged() {
+        world.gateway().intercept(request -> request.target().startsWith("/v1/operations/") ? Response.NO_ANSWER : null);
+
+        assertThat(endingAfter("pass", -1100)).isEqualTo("compensated timed_out");
+    }
+
+    /** It looks just like that one. */
     @Test
     @ExpectedToFail(value = "timely-3ds-pass-is-timed-out", withExceptions = AssertionError.class)
-    void anUnreportedAndUndatedPassCountsInTheLastSecond() {
-        assertThat(endingAfter("pass", 150)).isEqualTo("completed");
+    void anUndatedPassCountsThoughTheGatewayCannotBeReadAtTheDeadline() {
+        assertThat(endingAfter("pass", 150, 3000)).isEqualTo("completed");
     }
 }

@@ -53,6 +53,13 @@ class TakenBackSaleTest {
                 .containsExactly("failed", "charged_back");
     }
 
+    @Test
+    void aGatewayThatCountsChargebacksDeclinesOneThatIsOnItsWay() {
+        world.gateway().control("PUT", "/sim/dispute-check", "{\"enabled\": true}");
+
+        norDoesOneThatIsOnItsWay();
+    }
+
     /** The protocol has no call that takes a refund back. */
     @Test
     @ExpectedToFail(value = "unsent-refund-follows-chargeback", withExceptions = AssertionError.class)
