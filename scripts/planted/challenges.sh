@@ -4,7 +4,7 @@
 # 3-D Secure.
 plant challenge-not-voided challenges checkout/CheckoutSteps 'open(Kind.VOID, NO_LEG, context);' ''
 plant late-pass-counts challenges checkout/Challenges 'challenge.hasExpired(context.nowMs())' false
-plant late-read-counts waiting-crowd gateway/WaitingShoppers 'Math.min(decided.passedAtMs(),' 'Math.min(0,'
+plant late-read-counts waiting-crowd gateway/WaitingShoppers 'Math.min(pass.passedAtMs(),' 'Math.min(0,'
 plant no-last-read waiting-crowd leader/CheckoutExpiry 'shoppers.lookLast(idle.key(), () -> giveUp(idle.key()));' 'giveUp(idle.key());'
 plant shopper-time-counts waiting-crowd checkout/Checkout '!order.manualCapture() || captureAsked' false
 plant shopper-never-asked waiting-crowd leader/CheckoutExpiry 'shoppers.lookAt(idle.key());' ''

@@ -36,7 +36,7 @@ plant believe-any-answer broken-bounds gateway/HttpAnswers 'operation.fingerprin
 plant trust-search-lag crashed-proofs gateway/CallSafety 'else if (needsLongProof)' 'else if (false)'
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
-plant keep-spare-hold broken-bounds gateway/SpareHolds '!spare.isEmpty()' false
+plant keep-spare-hold broken-bounds gateway/HoldSearch '!spare.isEmpty()' false
 plant forget-first-reversal broken-bounds gateway/InFlightCall 'made && made.succeeded()' 'made && false'
 plant ignore-dropped-keys broken-bounds gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs gateway/LongProofs 'saved != null' false

@@ -28,6 +28,7 @@ import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitDuty;
 import pay.tessaly.engine.split.SplitState;
+import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.part.PartTag;
@@ -63,7 +64,7 @@ record ShardDuties(
     private Duties ofCheckouts(Stint stint) {
         Orchestrator orchestrator = state.part(Orchestrator.class);
         int stretchBytes = config.node().logSegmentBytes();
-        return ofBothKinds(new CheckoutLeader(site, stint, orchestrator), stint)
+        return ofBothKinds(new CheckoutLeader(site, stint, orchestrator, state.part(LaterSearches.class)), stint)
                 .with(
                         PartTag.SEARCH,
                         new SearchDuty(site, stint, orchestrator, state.part(StoredRuns.class), stretchBytes))

@@ -10,6 +10,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitState;
+import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.ledger.Ledger;
@@ -44,7 +45,8 @@ public final class ShardStates {
                 new ReconciliationPart(
                         new Reconciliation(shard.id(), history, new CheckoutBooks(orchestrator, () -> effects))),
                 new DeliveryPositions(),
-                new StoredRuns(history));
+                new StoredRuns(history),
+                new LaterSearches(history, ownership));
         return new ShardState(SplitState.addTo(parts, history, orchestrator), ownership, effects);
     }
 

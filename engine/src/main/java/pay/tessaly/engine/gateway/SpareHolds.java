@@ -3,14 +3,15 @@ package pay.tessaly.engine.gateway;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
-import pay.tessaly.money.checkout.Order;
-import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
@@ -18,11 +19,11 @@ import pay.tessaly.money.saga.Step;
 
 /**
  * Goes on searching for the authorization of a key that was given up, or that the gateway may have dropped between two
- * copies, and releases one that turns up. Any hold but the
- * one that a checkout has committed is spare. Every other kind of operation shows in the settlement
- * feed, where a late one becomes a break.
+ * copies, and releases one that turns up. Every other kind of operation shows in the settlement feed, where a late one
+ * becomes a break.
  *
- * <p>The checkouts to watch are in the shard's state, and a new leader starts their time anew.
+ * <p>A checkout is first watched closely. The shard's state names it meanwhile, and a new leader starts that time anew. Then come
+ * its {@link LaterSearches}. At a gateway that closes keys, closing them ends both.
  */
 public final class SpareHolds {
     private static final long WATCH_MS = 900_000;
@@ -40,27 +41,36 @@ public final class SpareHolds {
     private static final long PASS_EVERY_MS = 1000;
     private static final long MIN_PAUSE_MS = 10_000;
     private static final int SEARCHES_PER_PASS = 100;
+    private static final long WAKE_BELOW_BACKLOG_MS = 100;
+
+    /** A gateway that keeps failing to close a checkout's keys is searched like any other. */
+    private static final int MOST_CLOSINGS = 10;
 
     private static final class Watch {
         final long sinceMs;
-        final Map<String, SpareHold> found = new HashMap<>();
+        final HoldSearch search;
         long dueMs;
+        int closings;
 
         @Nullable
         AbsenceProof absence;
 
-        Watch(long nowMs) {
-            sinceMs = nowMs;
-            dueMs = nowMs + MIN_PAUSE_MS;
+        Watch(long sinceMs, long dueMs, HoldSearch search) {
+            this.sinceMs = sinceMs;
+            this.dueMs = dueMs;
+            this.search = search;
         }
     }
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final Map<String, Watch> watches = new HashMap<>();
+    private final LaterSearches later;
+    private final Map<String, Watch> laterWatches = new HashMap<>();
     private long nextPassMs = Long.MIN_VALUE;
 
-    public SpareHolds(Orchestrator orchestrator, CallDispatcher dispatcher) {
+    public SpareHolds(Orchestrator orchestrator, LaterSearches later, CallDispatcher dispatcher) {
+        this.later = later;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         dispatcher.onPossibleTwin(this::watchForTwin);
@@ -90,72 +100,111 @@ public final class SpareHolds {
     }
 
     public void tick() {
-        long nowMs = dispatcher.loop().nowMs();
-        if (nowMs < nextPassMs || !dispatcher.mayCall()) {
+        if (!dispatcher.mayCall()) {
             return;
         }
-        nextPassMs = nowMs + PASS_EVERY_MS;
+        if (later.hasMoreToWake(dispatcher.loop().wallMs())
+                && dispatcher.leader().backlogMs() < WAKE_BELOW_BACKLOG_MS) {
+            dispatcher.leader().propose(LaterSearches.wake());
+        }
+        long nowMs = dispatcher.loop().nowMs();
+        if (nowMs >= nextPassMs) {
+            nextPassMs = nowMs + PASS_EVERY_MS;
+            pass(nowMs);
+        }
+    }
+
+    private void pass(long nowMs) {
         watches.keySet().retainAll(orchestrator.watchedHolds());
+        laterWatches.keySet().retainAll(later.due().keySet());
         int room = dispatcher.scheduler().capacity().mustQueue(Priority.VOID)
                 ? 1 + watches.size() / BUSY_PASSES_FOR_ALL
                 : SEARCHES_PER_PASS + watches.size() / PASSES_FOR_ALL;
         for (String id : orchestrator.watchedHolds()) {
-            Watch watch = watches.computeIfAbsent(id, _ -> new Watch(nowMs));
+            Watch watch = watches.computeIfAbsent(
+                    id, _ -> new Watch(nowMs, nowMs + MIN_PAUSE_MS, new HoldSearch(dispatcher, List.of())));
             if (watch.dueMs <= nowMs && room > 0) {
                 room--;
-                watch.dueMs = nowMs + MIN_PAUSE_MS;
-                search(id, watch, nowMs);
+                visit(id, watch, checkout -> watchClosely(checkout, watch, nowMs), () -> endWatch(id, watch, true));
+            }
+        }
+        for (Map.Entry<String, LaterSearches.Search> due : later.due().entrySet()) {
+            String id = due.getKey();
+            Watch watch = laterWatches.computeIfAbsent(
+                    id,
+                    _ -> new Watch(
+                            nowMs,
+                            nowMs,
+                            new HoldSearch(dispatcher, due.getValue().released())));
+            if (watch.dueMs <= nowMs && room > 0) {
+                room--;
+                visit(
+                        id,
+                        watch,
+                        checkout -> watch.search.search(checkout, _ -> setNextSearch(id, watch, false)),
+                        () -> setNextSearch(id, watch, true));
             }
         }
     }
 
-    private void search(String id, Watch watch, long askedMs) {
+    /** @param onceClosed runs in place of the search, when no spare hold is left and none can come */
+    private void visit(String id, Watch watch, Consumer<Checkout> search, Runnable onceClosed) {
+        watch.dueMs = dispatcher.loop().nowMs() + MIN_PAUSE_MS;
         // While its own authorization is open, the checkout may yet adopt any hold.
         if (!(orchestrator.find(id) instanceof Checkout checkout)
                 || checkout.steps().authorization().isOpen()) {
             return;
         }
-        Order order = checkout.order();
+        if (!profile().has(GatewayProfile.Feature.CLOSES_KEYS) || watch.closings >= MOST_CLOSINGS) {
+            search.accept(checkout);
+        } else {
+            watch.closings++;
+            watch.search.closeKeys(checkout, onceClosed);
+        }
+    }
+
+    private void watchClosely(Checkout checkout, Watch watch, long askedMs) {
         Step own = checkout.steps().authorization();
         boolean gaveKeyUp = own.attempt() > 1 || own.operation().isEmpty();
-        GatewayProfile profile = dispatcher.scheduler().gateway().profile();
-        long twinWatchMs = TWIN_WATCH_MS + profile.extraWaitMs();
-        if (!gaveKeyUp && askedMs < watch.sinceMs + twinWatchMs) {
+        long twinWatchMs = TWIN_WATCH_MS + profile().extraWaitMs();
+        // The time of day keeps a shard that often changes hands from putting its search off for ever.
+        boolean isRecent = dispatcher.loop().wallMs() - checkout.changedAtMs() < 2 * twinWatchMs;
+        if (!gaveKeyUp && isRecent && askedMs < watch.sinceMs + twinWatchMs) {
             watch.dueMs = watch.sinceMs + twinWatchMs;
             return;
         }
-        long endMs = watch.sinceMs + (gaveKeyUp || !profile.promisesBounds() ? WATCH_MS : twinWatchMs);
-        GatewayCall call =
-                own.call(Kind.AUTHORIZATION, id, "", checkout.gateway(), order.total(), order.currency(), "");
-        AbsenceProof absence = watch.absence == null ? dispatcher.absenceProof(call.ref()) : watch.absence;
+        long endMs = watch.sinceMs + (gaveKeyUp || !profile().promisesBounds() ? WATCH_MS : twinWatchMs);
+        AbsenceProof absence = watch.absence == null
+                ? dispatcher.absenceProof(HoldSearch.authorizationOf(checkout).ref())
+                : watch.absence;
         watch.absence = absence;
         absence.afterCanaries(
-                endMs - profile.searchLagMs(),
-                () -> dispatcher.scheduler().gateway().searchAll(call, (gatewayResult, holds) -> {
-                    dispatcher.scheduler().observeUnqueued(gatewayResult, askedMs);
-                    if (!dispatcher.mayCall()
-                            || !(gatewayResult.isOperation()
-                                    || gatewayResult == GatewayResult.Nothing.NOT_FOUND
-                                    || gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN)) {
-                        return;
-                    }
-                    List<SpareHold> spare = holds.stream()
-                            .filter(hold -> !hold.equals(own.operation()))
-                            .map(hold -> watch.found.computeIfAbsent(hold, _ -> new SpareHold(dispatcher, hold)))
-                            .filter(hold -> !hold.isReleased())
-                            .toList();
+                endMs - profile().searchLagMs(),
+                () -> watch.search.search(checkout, answer -> {
                     long watchedMs = askedMs - watch.sinceMs;
-                    if (!spare.isEmpty()) {
-                        dispatcher.scheduler().meters().log().lateOperation(call.ref());
-                        spare.forEach(hold -> hold.proceed(checkout));
-                    } else if (askedMs < endMs) {
+                    if (askedMs < endMs) {
                         watch.dueMs = Math.min(endMs, watch.sinceMs + 3 * watchedMs);
                     } else if (watchedMs >= LONGEST_WATCH_MS
                             || (absence.vouchedMs() >= endMs
-                                    && (gatewayResult.isOperation()
-                                            || own.operation().isEmpty()))) {
-                        dispatcher.leader().propose(new CheckoutCommand.EndHoldWatch(id));
+                                    && (answer.isOperation() || own.operation().isEmpty()))) {
+                        endWatch(checkout.key(), watch, false);
                     }
                 }));
+    }
+
+    /** The later searches are set first, so that no crash leaves a checkout with neither. */
+    private void endWatch(String id, Watch watch, boolean conclusive) {
+        if (!conclusive && orchestrator.level().atLeast(PartTag.LATER_SEARCHES.since())) {
+            setNextSearch(id, watch, false);
+        }
+        dispatcher.leader().propose(new CheckoutCommand.EndHoldWatch(id));
+    }
+
+    private void setNextSearch(String id, Watch watch, boolean conclusive) {
+        dispatcher.leader().propose(LaterSearches.searched(id, watch.search.released(), conclusive));
+    }
+
+    private GatewayProfile profile() {
+        return dispatcher.scheduler().gateway().profile();
     }
 }

@@ -25,6 +25,7 @@ import pay.tessaly.engine.split.SplitBriefings;
 import pay.tessaly.engine.split.Subjects;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.saga.Outcome;
@@ -53,13 +54,13 @@ public final class CheckoutLeader extends SagaLeader {
     /** The ids of new checkouts whose submits have yet to commit. */
     private final Set<String> starting = new HashSet<>();
 
-    public CheckoutLeader(ShardContext context, Leader leader, Orchestrator orchestrator) {
+    public CheckoutLeader(ShardContext context, Leader leader, Orchestrator orchestrator, LaterSearches laterSearches) {
         super(context, leader, orchestrator);
         this.orchestrator = orchestrator;
         screen = new CheckoutScreen(context, orchestrator, recovery);
         inspector = new Inspector(orchestrator, dispatcher, recovery, context.history());
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
-        spareHolds = new SpareHolds(orchestrator, dispatcher);
+        spareHolds = new SpareHolds(orchestrator, laterSearches, dispatcher);
 
         relay = new OutboxRelay(context, leader, orchestrator.outbox(), this);
         shoppers = WaitingShoppers.attach(orchestrator, dispatcher, this::isBeingLookedUp);

@@ -10,6 +10,7 @@ import pay.tessaly.simulation.payments.CrashedProofs;
 import pay.tessaly.simulation.payments.DeclaredProfile;
 import pay.tessaly.simulation.payments.HandedProofs;
 import pay.tessaly.simulation.payments.StuckCalls;
+import pay.tessaly.simulation.split.LateHolds;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Shape;
 
@@ -71,6 +72,12 @@ public final class GatewaySuites {
                                                 .withFaultyMs(1),
                                         world -> List.of(new StuckCalls(world))),
                                 2),
+                        new Listed(
+                                new Suite(
+                                        "late-holds",
+                                        LateHolds::shape,
+                                        world -> List.of(new LateHolds(world), new ReplicasAgree(world))),
+                                1),
                         new Listed(
                                 new Suite(
                                         "declared-profile",

@@ -1,7 +1,5 @@
 package pay.tessaly.simulation.admission;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
@@ -230,7 +230,8 @@ class ShopperDeadlinesTest extends ShopWorld {
 
     @Test
     void anUndatedPassThatIsOverASecondLateIsNeverCharged() {
-        world.gateway().intercept(request -> request.target().startsWith("/v1/operations/") ? Response.NO_ANSWER : null);
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/operations/") ? Response.NO_ANSWER : null);
 
         assertThat(endingAfter("pass", -1100)).isEqualTo("compensated timed_out");
     }

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 
 /** No card keeps a hold that its checkout doesn't use. */
@@ -73,15 +73,43 @@ class SpareHoldsTest extends DoubtWorld {
         assertThat(spareHolds()).isZero();
     }
 
-    /** It has no row in the feed and its callback is lost, so only a search can find it, and that must stop some time. */
+    /** It has no row in the feed and its callback is lost, so only a search can find it. */
     @Test
-    @ExpectedToFail(value = "second-holds-stay-on-cards", withExceptions = AssertionError.class)
     void aHoldThatComesAfterTheWatchIsVoided() {
         breach("\"error_completes_ms\": 1000000");
         in("\"error_500_before\": 1", () -> order(CHECKOUT, "tok"));
+        time.passMs(1_010_000);
+        assertThat(spareHolds()).isOne();
 
-        time.passMs(1_300_000);
+        time.passMs(820_000);
 
         assertThat(spareHolds()).isZero();
+    }
+
+    @Test
+    void aShardThatKeepsChangingHandsStillSearches() {
+        doubleHolds(1);
+        for (int crashes = 0; crashes < 4; crashes++) {
+            time.passMs(120_000);
+            crashLeaders();
+        }
+        time.passMs(30_000);
+
+        assertThat(spareHolds()).isZero();
+    }
+
+    @Test
+    void closingItsKeysEndsAWatchAtOnce() {
+        doubleHolds(1);
+        breach("\"search_lag_ms\": 3600000");
+        declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
+        crashLeaders();
+        time.passMs(40_000);
+        assertThat(spareHolds()).isZero();
+        requests.clear();
+
+        time.passMs(300_000);
+
+        assertThat(requests).allMatch(request -> request.target().startsWith("/v1/settlements"));
     }
 }
