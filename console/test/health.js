@@ -33,6 +33,10 @@ export function healthTests() {
     await alter("/v1/reconciliation", (status) => (status.objections = [{ cause: "feed_unreadable" }]));
     await figure("Totals").getByText("Unknown").waitFor();
     await page.unrouteAll({ behavior: "wait" });
+
+    await alter("/v1/reconciliation", (status) => (status.covers_late_failures = false));
+    await see("Late failures aren't covered");
+    await page.unrouteAll({ behavior: "wait" });
   });
 
   test("an impaired node isn't shown as serving, on any page", async () => {

@@ -115,6 +115,7 @@
 /**
  * @typedef {object} Reconciliation
  * @property {Objection[]} objections
+ * @property {boolean} covers_late_failures
  * @property {number} open_breaks
  * @property {number} matched
  * @property {number} in_flight

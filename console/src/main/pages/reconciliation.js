@@ -53,6 +53,12 @@ export async function reconciliationPage({ query }) {
       "div",
       {},
       status.objections.map(overdraft),
+      !status.covers_late_failures &&
+        notice(
+          "warn",
+          "Late failures aren't covered",
+          "The gateway's profile doesn't promise failure_rows. A payment that failed after it had succeeded is still in the books if its callback was lost.",
+        ),
       status.feeds.map(
         ({ problem }) => problem && notice("warn", "The settlement feed can't be read", capital(problem)),
       ),

@@ -19,6 +19,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.cli.adapter.CheckGatewayCommand;
 import pay.tessaly.cli.adapter.Finding;
 import pay.tessaly.cli.local.AdminClient;
@@ -34,7 +36,7 @@ class CheckGatewayIT {
     private static final Map<String, String> ENVIRONMENT =
             Map.of("TPAY_GATEWAY_KEY", "key", "TPAY_WEBHOOK_SECRET", SECRET);
     private static final String PROFILE =
-            "{'held_up_ms': 500, 'search_lag_ms': 2000, 'lists_captures': true, 'promises_bounds': true, 'closes_keys': true}";
+            "{'held_up_ms': 500, 'search_lag_ms': 2000, 'lists_captures': true, 'promises_bounds': true, 'closes_keys': true, 'failure_rows': true}";
 
     /** The check that must fail, the simulator's breaches, its weather, and what the check must say. */
     private static final String BREACHES = """
@@ -70,9 +72,11 @@ class CheckGatewayIT {
         }
     }
 
-    @Test
-    void catchesAFailureThatHasNoRow() throws Exception {
-        Path profile = Files.writeString(folder.resolve("profile.json"), json(PROFILE));
+    @ParameterizedTest
+    @CsvSource({"true, FAILED", "false, LIMITED"})
+    void catchesAFailureThatHasNoRow(boolean isPromised, String verdict) throws Exception {
+        String declared = PROFILE.replace("'failure_rows': true", "'failure_rows': " + isPromised);
+        Path profile = Files.writeString(folder.resolve("profile.json"), json(declared));
         try (GatewayServer gateway = gateway("{'no_failure_rows': true}", "{}", List.of())) {
             failACapture(gateway);
             String[] arguments = arguments(gateway, profile, "--watch=1").toArray(String[]::new);
@@ -81,7 +85,7 @@ class CheckGatewayIT {
                     .run(ENVIRONMENT::get)
                     .get("failures");
 
-            assertThat(String.valueOf(finding)).contains("FAILED", "the feed has no row for that");
+            assertThat(String.valueOf(finding)).contains(verdict, "the feed has no row for that");
         }
     }
 
@@ -94,7 +98,7 @@ class CheckGatewayIT {
                             new CheckGatewayCommand(), urlOf(gateway).toString(), "--token=tok_visa", "--watch=1")
                     .run(ENVIRONMENT::get);
 
-            assertThat(List.of("disputes", "profile", "closes_keys"))
+            assertThat(List.of("disputes", "profile", "closes_keys", "failures"))
                     .extracting(name -> findings.get(name).verdict())
                     .containsOnly(Finding.Verdict.LIMITED);
             assertThat(findings.values()).extracting(Finding::verdict).doesNotContain(Finding.Verdict.FAILED);

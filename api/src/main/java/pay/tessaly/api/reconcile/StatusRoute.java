@@ -14,6 +14,8 @@ import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.backoffice.reconcile.ShardStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.engine.gateway.ProfileInForce;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -64,6 +66,8 @@ public final class StatusRoute {
         Runnable respond = () -> {
             var status = (ObjectNode)
                     Json.MAPPER.readTree(Json.object(json -> show(shards, accounts, atRest, positions, json)));
+            GatewayProfile clusters = new ProfileInForce(exchange.reactor(), null).get();
+            status.put("covers_late_failures", clusters.has(GatewayProfile.Feature.FAILURE_ROWS));
             exchange.respond(new Response(200, Headers.JSON, Json.MAPPER.writeValueAsBytes(Assessment.addTo(status))));
         };
         List<Shard> readers = exchange.placement().shards(ShardKinds.LEDGER).stream()

@@ -32,10 +32,11 @@ calls:
 schemas:
   Reconciliation:
     type: object
-    required: [reconciled, objections, totals_match, open_breaks, matched, in_flight, at_rest, currencies, feeds]
+    required: [reconciled, objections, covers_late_failures, totals_match, open_breaks, matched, in_flight, at_rest, currencies, feeds]
     properties:
       reconciled: {type: boolean, description: Whether there is no objection.}
       objections: {type: array, items: {$ref: ReconciliationObjection}}
+      covers_late_failures: {type: boolean, description: "Whether the gateway's profile promises `failure_rows`. If not, the verdict says nothing of an operation that failed after it had succeeded."}
       totals_match: {type: boolean}
       open_breaks: {$ref: Count}
       matched: {$ref: Count}

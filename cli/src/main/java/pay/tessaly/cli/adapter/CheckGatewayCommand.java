@@ -165,7 +165,9 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         checks.put("challenge", protocol::challenge);
         checks.put("passed_at", new PassCheck(adapter, sandbox.passedAuthorization)::run);
         checks.put("settlements", protocol::settlements);
-        checks.put("failures", new FailureCheck(protocol)::run);
+        // It goes first and alone, since it looks at the feed's last operations, and the others make many.
+        Finding failures = findingOf(new FailureCheck(protocol)::run);
+        checks.put("failures", () -> failures);
         checks.put("disputes", new DisputeCheck(protocol)::run);
         checks.put("profile", this::profileFinding);
         checks.put("closes_keys", new ClosingCheck(adapter, sandbox, watchS * 1000L)::run);

@@ -238,6 +238,11 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                 report.path("matched"),
                 report.path("in_flight"),
                 report.path("open_breaks"));
+        if (!report.path("covers_late_failures").asBoolean()) {
+            OUT.println(
+                    "Late failures are NOT covered: the gateway's profile doesn't promise failure_rows, so an operation"
+                            + " that failed after it had succeeded is still in the books if its callback was lost.");
+        }
         if (!report.path("current").asBoolean()) {
             OUT.println("Reconciliation didn't reach the present within " + waitSeconds + " s.");
             report.path("feeds")

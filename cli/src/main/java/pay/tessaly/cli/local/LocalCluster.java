@@ -32,7 +32,7 @@ public final class LocalCluster implements Closeable {
     private static final String PROFILE_FILE = "gateway-profile.json";
     private static final String SIMULATOR_PROFILE = """
             {"held_up_ms": 30000, "search_lag_ms": 2000, "lists_captures": true, "promises_bounds": true,
-             "closes_keys": true}
+             "closes_keys": true, "failure_rows": true}
             """;
 
     private final Spec spec;

@@ -16,8 +16,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.GatewayServer;
 import pay.tessaly.gatewaysimulator.model.Schedule;
@@ -166,25 +166,16 @@ class CarelessAdapterTest {
         assertThatThrownBy(new ProtocolChecks(adapter, sandbox)::lengths).isInstanceOf(Breach.class);
     }
 
-    @Test
-    void aPageMustBeFullUnlessItEndsTheFeed() {
-        expectToNoticePagesOf(2);
-    }
-
-    @Test
-    @ExpectedToFail(value = "capped-feed-passes-on-a-short-account", withExceptions = AssertionError.class)
-    void alsoWhileTheFeedIsShorterThanThat() {
-        expectToNoticePagesOf(400);
-    }
-
-    private void expectToNoticePagesOf(int rows) {
-        Adapter capped = adapter(
+    @ParameterizedTest
+    @CsvSource({"limit=10000, limit=2, full page", "limit=1$, limit=10000, more rows than its limit"})
+    void aPageMustHaveTheRowsThatWereAskedFor(String asked, String served, String breach) {
+        Adapter careless = adapter(
                 request -> request.method().equals("GET")
-                        ? Request.get(request.target().replace("limit=10000", "limit=" + rows), request.headers())
+                        ? Request.get(request.target().replaceAll(asked, served), request.headers())
                         : request,
                 answer -> answer);
 
-        assertThatThrownBy(new ProtocolChecks(capped, sandbox)::settlements).hasMessageContaining("full page");
+        assertThatThrownBy(new ProtocolChecks(careless, sandbox)::settlements).hasMessageContaining(breach);
     }
 
     private static Request withKey(Request request, String key) {

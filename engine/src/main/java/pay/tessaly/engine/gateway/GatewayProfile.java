@@ -27,7 +27,9 @@ public record GatewayProfile(
     /** Each is a field of the profile that may be left out, and is then false. */
     public enum Feature {
         /** It serves {@link Gateway#closeKey}, so no proof needs a search, a wait or a key's lifetime. */
-        CLOSES_KEYS
+        CLOSES_KEYS,
+        /** Its feed has a row for each operation that fails after it has succeeded, so reconciliation misses none. */
+        FAILURE_ROWS
     }
 
     /** What the protocol promises unless an adapter declares otherwise. */
