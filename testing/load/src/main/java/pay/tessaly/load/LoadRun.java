@@ -36,6 +36,7 @@ public final class LoadRun {
     private static final long LEAD_MS = 700;
     private static final long ONE_MACHINE_SKEW_US = 20_000;
     private static final long MANY_MACHINES_SKEW_US = 250_000;
+    private static final long MAX_CLOCK_STEP_US = 1_000_000;
     private static final double REQUESTS_PER_S_A_WORKER = 15_000;
 
     /** The heap that the plan, the history and the audit need, with room for the collector. */
@@ -145,6 +146,10 @@ public final class LoadRun {
         listener.started(clock.originNanos());
         Traffic.Measured measured = traffic.play();
 
+        if (Math.abs(clock.stepUs()) > MAX_CLOCK_STEP_US) {
+            throw new LoadFailure("this machine's clock stepped by " + RunClock.show(clock.stepUs())
+                    + " during the run, so the nodes' times can't be compared with the run's; run it again");
+        }
         listener.progress("Auditing the gateway's record and the journal");
         if (!gateways.awaitSettled()) {
             history.findings().gap("the gateway still had calls under way when its record was read");

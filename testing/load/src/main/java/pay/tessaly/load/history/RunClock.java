@@ -22,6 +22,11 @@ public record RunClock(long originNanos, long originEpochUs, long skewUs) {
         return (System.nanoTime() - originNanos) / 1000;
     }
 
+    /** How far this machine's time of day has moved from the run's clock, as when it was stepped. */
+    public long stepUs() {
+        return fromEpochUs(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())) - nowUs();
+    }
+
     public long fromEpochUs(long epochUs) {
         return epochUs - originEpochUs;
     }
