@@ -38,7 +38,7 @@ public final class ClusterClock {
     private static final long OVERDUE_MS = 4000;
 
     /** How long a node that starts long after its last run waits to hear the time from outside. */
-    static final long WITNESS_WAIT_MS = 3000;
+    static final long WITNESS_WAIT_MS = 10_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
     private static final long NEVER = Long.MAX_VALUE;
@@ -147,7 +147,7 @@ public final class ClusterClock {
 
     public boolean wantsWitness() {
         Step seen = step;
-        return isConfirmed() ? seen != null && isLarge(seen.toOffsetMs) : awaitsWitness;
+        return (seen != null && isLarge(seen.toOffsetMs)) || (awaitsWitness && !isConfirmed());
     }
 
     public long systemMs() {
@@ -235,11 +235,19 @@ public final class ClusterClock {
     }
 
     private void startAt(long agreed, long own, long waitedMs) {
-        if (waitedMs >= WITNESS_WAIT_MS || !witnesses.areAwaitedFor(agreed)) {
+        if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
+            return;
+        }
+        OptionalLong lastRun = witnesses.insteadOfUnwitnessed(agreed);
+        if (lastRun.isPresent()) {
+            // Only a guess, since a peer may have run much later.
+            offsetMs = lastRun.getAsLong();
+            trust = Trust.GUESSED;
+        } else {
             adopt(witnesses.atStart(agreed), own);
-            if (!agree(agreed, offsetMs)) {
-                noteStep(agreed);
-            }
+        }
+        if (!agree(agreed, offsetMs)) {
+            noteStep(agreed);
         }
     }
 

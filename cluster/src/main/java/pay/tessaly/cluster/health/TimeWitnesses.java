@@ -18,8 +18,13 @@ public final class TimeWitnesses {
     /** A witness this close to the new time is further from the old one. */
     public static final long TOLERANCE_MS = LARGE_STEP_MS / 2;
 
+    /** A cluster that seems to have been stopped for longer is likelier to have wrong clocks. */
+    static final long LONG_STOP_MS = 86_400_000;
+
     private final Loop system;
-    private final OptionalLong lastRunMs;
+    /** The time, if none had passed between the last run and this one. */
+    private final OptionalLong lastRunOffsetMs;
+
     private boolean hasServiceAnswered;
     private OptionalLong serviceOffsetMs = OptionalLong.empty();
     private OptionalLong operatorOffsetMs = OptionalLong.empty();
@@ -28,7 +33,7 @@ public final class TimeWitnesses {
     /** @param lastRunMs the cluster's time when this node last ran */
     public TimeWitnesses(Loop system, OptionalLong lastRunMs) {
         this.system = system;
-        this.lastRunMs = lastRunMs;
+        lastRunOffsetMs = lastRunMs.stream().map(ms -> ms - system.nowMs()).findAny();
     }
 
     /** An outside service has just answered, with its time or without. */
@@ -60,7 +65,10 @@ public final class TimeWitnesses {
      */
     long atStart(long offsetMs) {
         OptionalLong service = serviceOffsetMs;
-        if (!isFarFromLastRun(offsetMs) || service.isEmpty() || isBeforeLastRun(service.getAsLong())) {
+        if (!isFarFromLastRun(offsetMs)
+                || confirm(offsetMs)
+                || service.isEmpty()
+                || isBeforeLastRun(service.getAsLong())) {
             return offsetMs;
         }
         return isBeforeLastRun(offsetMs) || offsetMs - service.getAsLong() > LARGE_STEP_MS
@@ -68,12 +76,21 @@ public final class TimeWitnesses {
                 : offsetMs;
     }
 
+    /** The time of the last run, if the clocks are long after it and nobody has said whether they are right. */
+    OptionalLong insteadOfUnwitnessed(long offsetMs) {
+        return lastRunOffsetMs.stream()
+                .filter(last -> offsetMs - last > LONG_STOP_MS
+                        && !confirm(offsetMs)
+                        && serviceOffsetMs.stream().allMatch(this::isBeforeLastRun))
+                .findAny();
+    }
+
     private boolean isFarFromLastRun(long offsetMs) {
-        return lastRunMs.isPresent() && Math.abs(system.nowMs() + offsetMs - lastRunMs.getAsLong()) > LARGE_STEP_MS;
+        return lastRunOffsetMs.isPresent() && Math.abs(offsetMs - lastRunOffsetMs.getAsLong()) > LARGE_STEP_MS;
     }
 
     private boolean isBeforeLastRun(long offsetMs) {
-        return system.nowMs() + offsetMs < lastRunMs.orElseThrow() - ClusterClock.TOLERANCE_MS;
+        return offsetMs < lastRunOffsetMs.orElseThrow() - ClusterClock.TOLERANCE_MS;
     }
 
     private static boolean isNear(OptionalLong witness, long offsetMs) {

@@ -145,6 +145,18 @@ class ClusterClockTest {
         assertThat(clock.isConfirmed()).isTrue();
     }
 
+    @Test
+    void aLongStopNeedsAWitness() {
+        startAfterARun(MONTH_MS);
+        clock.witnesses().hearService(OptionalLong.empty());
+        assertThat(errorAfter(2, starting(MONTH_MS), starting(MONTH_MS))).isZero();
+        assertThat(clock.isChecked()).isTrue();
+        assertThat(fails()).isTrue();
+        clock.witnesses().hearOperator(system.nowMs() + MONTH_MS);
+        assertThat(errorAfter(2, starting(MONTH_MS), starting(MONTH_MS))).isEqualTo(MONTH_MS);
+        assertThat(clock.isConfirmed()).isTrue();
+    }
+
     private void startAfterARun(long laterMs) {
         system.setWallErrorMs(laterMs);
         clock = new ClusterClock(system, health, new TimeWitnesses(system, OptionalLong.of(system.nowMs())));

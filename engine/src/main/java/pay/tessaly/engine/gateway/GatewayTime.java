@@ -12,7 +12,11 @@ import pay.tessaly.http.Response;
 /** Reads the time from the {@code Date} of the gateways' answers, whenever the cluster's clock wants a witness. */
 public final class GatewayTime {
     private static final long TICK_MS = 250;
-    private static final long ASK_EVERY_MS = 10_000;
+    private static final long RUNNING_PAUSE_MS = 10_000;
+
+    /** A new client's first request is often lost, while it finds out which HTTP the gateway speaks. */
+    private static final long STARTING_PAUSE_MS = 500;
+
     private static final long NO_DATE = -1;
 
     /** A date is cut to the second. */
@@ -37,7 +41,7 @@ public final class GatewayTime {
 
     private void askIfWanted() {
         if (clock.wantsWitness() && loop.nowMs() >= nextAskMs) {
-            nextAskMs = loop.nowMs() + ASK_EVERY_MS;
+            nextAskMs = loop.nowMs() + (clock.isChecked() ? RUNNING_PAUSE_MS : STARTING_PAUSE_MS);
             gateways.forEach(gateway -> gateway.send(request, ClusterClock.TOLERANCE_MS, this::hear));
         }
     }
