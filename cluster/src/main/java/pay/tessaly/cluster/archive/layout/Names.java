@@ -69,7 +69,7 @@ public record Names(long clusterId) {
         return root() + "/predecessor";
     }
 
-    /** For an object that only tests the store, and is deleted at once. */
+    /** For an object that only tests the store. */
     public String probe(long nonce) {
         return root() + "/probes/" + digits(nonce);
     }

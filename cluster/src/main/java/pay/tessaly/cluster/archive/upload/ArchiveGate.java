@@ -195,7 +195,7 @@ public final class ArchiveGate implements Gate {
     public boolean isBehind() {
         return isShut
                 && !isDirectory()
-                && (lagMs() > Uplink.BEHIND_MS || (uplink != null && uplink.lease.isSilent(loop.nowMs())));
+                && (lagMs() > Uplink.BEHIND_MS || (uplink != null && uplink.isStuck(loop.nowMs())));
     }
 
     /** Whether this cluster is the live one: it waits for no promotion, and no restore can have taken it over. */

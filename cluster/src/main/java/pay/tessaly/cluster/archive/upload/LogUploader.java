@@ -36,6 +36,7 @@ final class LogUploader {
     private static final long BUCKET_INTERVAL_MS = 50;
 
     private static final long FOLDER_INTERVAL_MS = 5;
+    private static final long IDLE_MS = 700;
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     /** Is told, on this uploader's loop, that its entries are stored up to one. */
@@ -69,7 +70,8 @@ final class LogUploader {
     private final AtomicLong heldBytes = new AtomicLong();
     private volatile long nextNumber;
     private volatile long waitingSinceMs = NOT_WAITING;
-    private long nextStartMs = Long.MIN_VALUE;
+    private volatile long probedMs = NOT_WAITING;
+    private long lastWriteMs = Long.MIN_VALUE;
     private boolean timerSet;
 
     LogUploader(Loop loop, StoreCalls calls, Names.Epoch epoch, ArchiveSetting setting, long run) {
@@ -92,7 +94,7 @@ final class LogUploader {
     }
 
     long waitedMs(long nowMs) {
-        long sinceMs = waitingSinceMs;
+        long sinceMs = Math.min(waitingSinceMs, probedMs);
         return sinceMs == NOT_WAITING ? 0 : nowMs - sinceMs;
     }
 
@@ -114,10 +116,23 @@ final class LogUploader {
         return item.batch().length + ENTRY_OVERHEAD_BYTES;
     }
 
+    /**
+     * Writes a probe if nothing else has been written lately. So idle nodes find a full store too, and a busy one doesn't take
+     * it for a fault of its own.
+     */
+    void probeIfIdle(String probe) {
+        if (uploads.isEmpty() && probedMs == NOT_WAITING && loop.nowMs() - IDLE_MS >= lastWriteMs) {
+            lastWriteMs = loop.nowMs();
+            probedMs = lastWriteMs;
+            calls.put(probe, new byte[1], () -> probedMs = NOT_WAITING);
+        }
+    }
+
     private void startIfDue() {
         if (timerSet || queue.isEmpty() || uploads.size() >= MAX_UPLOADS) {
             return;
         }
+        long nextStartMs = lastWriteMs + intervalMs;
         if (loop.nowMs() >= nextStartMs) {
             start();
             startIfDue();
@@ -132,7 +147,7 @@ final class LogUploader {
 
     private void start() {
         Upload upload = new Upload(loop.nowMs());
-        nextStartMs = upload.startedMs + intervalMs;
+        lastWriteMs = upload.startedMs;
         List<LogObject.Entry> entries = new ArrayList<>();
         while (!queue.isEmpty() && upload.bytes < MAX_OBJECT_BYTES) {
             Queued next = queue.remove();

@@ -41,6 +41,7 @@ public final class Uplink {
     private final ObjectStore store;
     private final Names names;
     private final Names.Epoch epoch;
+    private final String probe;
     private volatile ArchiveSetting setting;
     private volatile @Nullable Failure lastFailure;
     private volatile boolean closed;
@@ -52,6 +53,7 @@ public final class Uplink {
         worker = host.workers().get();
         names = new Names(setting.clusterId());
         epoch = names.epoch(setting.epoch());
+        probe = names.probe(run);
         lease = new Lease(first.loop(), store, names, setting.url(), this::noteFailure);
         log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting, run);
     }
@@ -66,6 +68,7 @@ public final class Uplink {
             return;
         }
         lease.tick();
+        log.probeIfIdle(probe);
         String problem = problem(first.loop().nowMs());
         if (problem.isEmpty()) {
             first.view().health().pass(HEALTH_CHECK);
@@ -95,9 +98,13 @@ public final class Uplink {
         lastFailure = new Failure(why, first.loop().nowMs());
     }
 
+    boolean isStuck(long nowMs) {
+        return lease.isSilent(nowMs) || log.waitedMs(nowMs) > BEHIND_MS;
+    }
+
     /** Why this node can't write to the store just now, or empty. */
     public String problem(long nowMs) {
-        if (lease.isSilent(nowMs) || log.waitedMs(nowMs) > BEHIND_MS) {
+        if (isStuck(nowMs)) {
             Failure last = lastFailure;
             return last != null && nowMs - last.atMs < FAILURE_SHOWN_MS
                     ? last.why
@@ -110,7 +117,7 @@ public final class Uplink {
     public long lagMs(long nowMs) {
         return progress.values().stream()
                 .mapToLong(Progress::lagMs)
-                .reduce(lease.isSilent(nowMs) ? lease.ageMs(nowMs) : 0, Math::max);
+                .reduce(Math.max(log.waitedMs(nowMs), lease.isSilent(nowMs) ? lease.ageMs(nowMs) : 0), Math::max);
     }
 
     public List<Progress> progress() {

@@ -8,7 +8,9 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.check.Footprint;
 import pay.tessaly.simulation.scale.Outages;
+import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryStore;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -44,7 +46,11 @@ public final class LongOutage implements Scenario {
         LINKS,
         LOG_WRITES,
         HISTORY_WRITES,
-        LEDGER
+        LEDGER,
+        STORE,
+
+        /** Nothing waits for it yet, so orders go on. */
+        STORE_WHILE_COPYING
     }
 
     private final World world;
@@ -122,6 +128,15 @@ public final class LongOutage implements Scenario {
             }
             case LOG_WRITES -> victim.delayLogWrites(HOUR_MS);
             case HISTORY_WRITES -> victim.hangWorkers();
+            case STORE -> {
+                Enabling.atOnce(world);
+                time.afterMs(5000, () -> world.store().cutOff(_ -> true));
+            }
+            case STORE_WHILE_COPYING -> {
+                world.store().refuseWrites(name -> name.contains("/placement/"));
+                world.client().await("PUT", Enabling.PATH, "{\"url\": \"" + MemoryStore.URL + "\"}");
+                time.afterMs(5000, () -> world.store().cutOff(_ -> true));
+            }
             case LEDGER -> Outages.separateLedger(world).forEach(Machine::kill);
         }
     }

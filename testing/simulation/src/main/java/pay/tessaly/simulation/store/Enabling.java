@@ -9,7 +9,7 @@ import pay.tessaly.simulation.world.World;
 
 /** An operator who turns the archive on, and follows it until it is. */
 public final class Enabling implements Scenario {
-    static final String PATH = "/v1/cluster/archive";
+    public static final String PATH = "/v1/cluster/archive";
     private static final long POLL_MS = 200;
     private static final long PATIENCE_MS = 30_000;
 
@@ -65,7 +65,10 @@ public final class Enabling implements Scenario {
             if (reply.isSuccess()) {
                 then.run();
             } else {
-                Violation.unless(reply.body().toString().contains("answered 503"), "enabling failed: %s", reply);
+                Violation.unless(
+                        reply.text("detail").matches(".*the store (answered 503|is full)"),
+                        "enabling failed: %s",
+                        reply);
                 time.afterMs(POLL_MS, () -> put(then));
             }
         });

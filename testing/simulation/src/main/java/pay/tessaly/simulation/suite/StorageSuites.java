@@ -8,7 +8,6 @@ import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.storage.HistoryDamage;
 import pay.tessaly.simulation.storage.LogDamage;
 import pay.tessaly.simulation.storage.WrongFolder;
-import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -47,13 +46,7 @@ public final class StorageSuites {
                                 "wrong-folder",
                                 time -> threeNodes(time).withFaultyMs(7000),
                                 world -> List.of(new WrongFolder(world), new Payments(world, 150))),
-                        30),
-                new Suites.Listed(
-                        new Suite(
-                                "enable-archive",
-                                Shape::small,
-                                world -> Suites.standard(world, Enabling.underFaults(world))),
-                        20));
+                        30));
     }
 
     static List<Scenario> damagedHistories(World world) {

@@ -131,6 +131,7 @@ public final class Suites {
                     ScaleSuites.all(),
                     SlownessSuites.all(),
                     StorageSuites.all(),
+                    StoreSuites.all(),
                     ConsensusSuites.all(),
                     FiveReplicaSuites.all(),
                     RoundSuites.all(),

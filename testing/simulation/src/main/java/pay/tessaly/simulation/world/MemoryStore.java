@@ -23,6 +23,7 @@ public final class MemoryStore {
     private final Timeline time;
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private Predicate<String> unreachableFrom = _ -> false;
+    private Predicate<String> unwritable = _ -> false;
     private long leastUs = 500;
     private long mostUs = 5_000;
     private double faultShare;
@@ -53,6 +54,12 @@ public final class MemoryStore {
         return () -> unreachableFrom = _ -> false;
     }
 
+    /** Writes of these objects fail, as on a full volume, while reads go on. Returns what ends that. */
+    public Runnable refuseWrites(Predicate<String> names) {
+        unwritable = names;
+        return () -> unwritable = _ -> false;
+    }
+
     /** The store as the product sees it: under the key, with the computing done on this executor. */
     public ObjectStore open(String client, Executor worker) {
         return new EncryptedStore(plain(client), KEY, worker);
@@ -62,13 +69,13 @@ public final class MemoryStore {
         return new ObjectStore() {
             @Override
             public CompletableFuture<Void> put(String name, byte[] content) {
-                return call(client, "puts", () -> objects.put(name, content) == null)
+                return write(client, name, () -> objects.put(name, content) == null)
                         .thenAccept(_ -> {});
             }
 
             @Override
             public CompletableFuture<Boolean> putIfAbsent(String name, byte[] content) {
-                return call(client, "puts", () -> objects.putIfAbsent(name, content) == null);
+                return write(client, name, () -> objects.putIfAbsent(name, content) == null);
             }
 
             @Override
@@ -95,6 +102,13 @@ public final class MemoryStore {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    private <T> CompletableFuture<T> write(String client, String name, Supplier<T> effect) {
+        return unwritable.test(name)
+                ? CompletableFuture.failedFuture(
+                        new StoreException(StoreException.Kind.UNAVAILABLE, "the store is full"))
+                : call(client, "puts", effect);
     }
 
     private <T> CompletableFuture<T> call(String client, String kind, Supplier<T> effect) {

@@ -1,0 +1,20 @@
+# shellcheck shell=bash
+# The archive's gates, its lease and its limits.
+plant answer-unarchived gates replica/ProposalBatcher 'gate.forWrite(reply)' reply
+plant read-unarchived gates replica/ProposalBatcher 'gate.forRead(reply)' reply
+plant forget-unarchived-saga gates leader/Watches 'unarchived.add(saga);' ''
+plant every-read-waits gates leader/Watches 'Gate.answer(reply, Answer.ok(saga::writeReply), unarchived.lastEntryOf(key));' \
+  'reply.accept(Answer.ok(saga::writeReply));'
+plant capture-unarchived gates gateway/CallGate 'unarchivedOrders.put(checkout, entry);' ''
+plant call-unarchived gates gateway/CallGate 'if (gate.hasPassed(entry))' 'if (true)'
+plant void-spare-unarchived gates gateway/SpareHold 'gate().whenArchived(' 'gate().whenArchived(0, '
+plant post-unarchived gates leader/OutboxRelay 'gate().whenArchived(' 'gate().whenArchived(0, '
+plant notice-unarchived gates payouts/NoticeCourier 'gate.whenArchived(' 'gate.whenArchived(0, '
+plant webhook-unarchived gates events/Delivery 'leader.gate().hasPassed(leader.gate().applied())' true
+plant setting-unarchived gates upload/PlacementUploader 'if (hasSettings && !busy)' 'if (true)'
+plant split-unarchived gates split/Filler 'leader.gate().whenArchived(() -> router.write(shard, command, reply));' \
+  'router.write(shard, command, reply);'
+plant split-unplaced gates upload/ShardUploader 'found.filter(this::hasShard).isPresent()' true
+plant no-refusal-for-the-store store-outage upload/ArchiveGate 'isBehind() ? WRITE_REFUSED : null' null
+plant full-store-goes-unseen store-outage upload/Uplink 'log.probeIfIdle(probe);' ''
+plant backlog-has-no-cap long-outages upload/LogUploader 'heldBytes.get() >= maxHeldBytes' false

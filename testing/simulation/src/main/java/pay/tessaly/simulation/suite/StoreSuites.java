@@ -1,0 +1,45 @@
+package pay.tessaly.simulation.suite;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.simulation.split.Splitter;
+import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.store.GateStories;
+import pay.tessaly.simulation.store.StoreOutage;
+import pay.tessaly.simulation.store.StoreWeather;
+import pay.tessaly.simulation.suite.Suites.Listed;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** The archive's writing side: its gates, turning it on, and a store that fails. */
+final class StoreSuites {
+    private StoreSuites() {}
+
+    static Stream<Listed> all() {
+        return Stream.of(
+                new Listed(
+                        new Suite("gates", GateStories::shape, world -> List.of(new GateStories(world))),
+                        GateStories.COUNT),
+                new Listed(new Suite("enable-archive", Shape::small, StoreSuites::enabling), 12),
+                new Listed(new Suite("flaky-store", Shape::small, StoreSuites::flakyStore), 12),
+                new Listed(new Suite("store-outage", StoreSuites::outageShape, StoreSuites::outage), 6));
+    }
+
+    private static List<Scenario> enabling(World world) {
+        return Suites.standard(world, Enabling.underFaults(world), new StoreWeather(world), Splitter.atRandom(world));
+    }
+
+    private static List<Scenario> flakyStore(World world) {
+        return Suites.standard(world, Enabling.atOnce(world), new StoreWeather(world), Splitter.atRandom(world));
+    }
+
+    private static Shape outageShape(Timeline time) {
+        return Shape.small(time).withFaultyMs(time.between(12_000, 300_000));
+    }
+
+    private static List<Scenario> outage(World world) {
+        return Suites.payments(world, world.shape().faultyMs() / 200, Enabling.atOnce(world), new StoreOutage(world));
+    }
+}
