@@ -8,7 +8,31 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Split;
 
 /** What has left one leg since its capture. Only a leg with a refund or a late fact has one on record. */
-final class LegBalance implements Encodable {
+public final class LegBalance implements Encodable {
+    /** What the check of an upgrade from release 0.2 reads of a record. */
+    public record Totals(
+            Split refunded,
+            String capture,
+            String operation,
+            long chargedBack,
+            long bySeller,
+            long excess,
+            int breakNumber,
+            boolean corrected) {
+        public static Totals read(Decoder record) {
+            LegBalance all = LegBalance.read(record);
+            return new Totals(
+                    all.refunded,
+                    all.capture,
+                    all.operation,
+                    all.chargedBack,
+                    all.bySeller,
+                    all.excess,
+                    all.breakNumber,
+                    all.corrected);
+        }
+    }
+
     /** Refunds that are reserved or paid, and {@link #unsold}: all that gave back fee and tax. */
     Split refunded = Split.whole(0);
 
@@ -65,7 +89,7 @@ final class LegBalance implements Encodable {
         refunded = boundedSum(refunded, moreAmount, moreFee, moreTax);
     }
 
-    static Split boundedSum(Split total, long moreAmount, long moreFee, long moreTax) {
+    public static Split boundedSum(Split total, long moreAmount, long moreFee, long moreTax) {
         long amount = total.amount() + moreAmount;
         long fee = Math.clamp(total.fee() + moreFee, 0, amount);
         return new Split(amount, fee, Math.clamp(total.tax() + moreTax, 0, amount - fee));

@@ -42,7 +42,7 @@ public record Refundable(ShardHistory history) {
         history.append(Stored.REFUNDABLE, key(checkout, seller), balance);
     }
 
-    static String key(String checkout, String seller) {
+    public static String key(String checkout, String seller) {
         return checkout + '#' + seller;
     }
 }

@@ -17,6 +17,7 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.ledger.Desk;
+import pay.tessaly.money.legacy.ConversionCheck;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;

@@ -1,4 +1,4 @@
-package pay.tessaly.money.reconcile;
+package pay.tessaly.money.legacy;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -7,9 +7,12 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.checkout.ConvertedLeg;
 import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.reconcile.Booked;
+import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Difference;
+import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.Stored;
 
 /**

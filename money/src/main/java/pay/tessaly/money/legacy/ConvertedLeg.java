@@ -1,4 +1,4 @@
-package pay.tessaly.money.checkout;
+package pay.tessaly.money.legacy;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,13 +9,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.money.checkout.Correction;
+import pay.tessaly.money.checkout.LegBalance;
+import pay.tessaly.money.checkout.Refundable;
 import pay.tessaly.money.journal.Split;
 
 /**
- * Follows the records of a leg that was charged back under release 0.2, to compare what happened with what {@link
- * Clawbacks#adopt} made of it.
+ * Follows the records of a leg that was charged back under release 0.2, to compare what happened with what {@code
+ * Clawbacks.adopt} made of it.
  */
-public final class ConvertedLeg {
+final class ConvertedLeg {
     private final String checkout;
     private final String seller;
     private final String currency;
@@ -28,7 +31,7 @@ public final class ConvertedLeg {
     private Split ofChargebacks = Split.whole(0);
     private long chargedBack;
     private int unconverted;
-    private @Nullable LegBalance converted;
+    private LegBalance.@Nullable Totals converted;
 
     /** The shares of its refunds that are reserved or paid. */
     private final List<Split> shares = new ArrayList<>();
@@ -46,16 +49,16 @@ public final class ConvertedLeg {
     private final List<Correction.Slip> slips = new ArrayList<>();
 
     /** @param before by currency, what the break had added to the clearing account until then */
-    public record ChangedBreak(int number, Map<String, Long> before) {}
+    record ChangedBreak(int number, Map<String, Long> before) {}
 
-    public ConvertedLeg(String checkout, String seller, String currency) {
+    ConvertedLeg(String checkout, String seller, String currency) {
         this.checkout = checkout;
         this.seller = seller;
         this.currency = currency;
     }
 
     /** The key of the records that {@link #addTotals} takes. */
-    public String key() {
+    String key() {
         return Refundable.key(checkout, seller);
     }
 
@@ -64,24 +67,24 @@ public final class ConvertedLeg {
      *
      * @param changed the break whose record comes just before this one, if any does
      */
-    public void addTotals(Decoder record, @Nullable ChangedBreak changed) {
-        LegBalance balance = LegBalance.read(record);
-        if (balance.capture.isEmpty()) {
+    void addTotals(Decoder record, @Nullable ChangedBreak changed) {
+        LegBalance.Totals balance = LegBalance.Totals.read(record);
+        if (balance.capture().isEmpty()) {
             earlier = total;
-            total = balance.refunded;
+            total = balance.refunded();
             follow(total);
         } else if (unconverted > 0) {
             unconverted--;
             converted = balance;
-        } else if (!balance.corrected) {
-            follow(balance.refunded);
-            if (changed != null && changed.number == breakNumber && balance.excess != excess) {
-                addSlips(changed, balance.operation);
+        } else if (!balance.corrected()) {
+            follow(balance.refunded());
+            if (changed != null && changed.number == breakNumber && balance.excess() != excess) {
+                addSlips(changed, balance.operation());
             }
         }
-        latest = balance.refunded;
-        excess = balance.excess;
-        breakNumber = balance.corrected ? 0 : balance.breakNumber;
+        latest = balance.refunded();
+        excess = balance.excess();
+        breakNumber = balance.corrected() ? 0 : balance.breakNumber();
     }
 
     /** Release 0.3 took back what the break had, which another leg may have set, and not the leg's own excess. */
@@ -112,7 +115,7 @@ public final class ConvertedLeg {
     }
 
     /** @param ownBreak the number of the break which took what was beyond the sale, or 0 */
-    public void addChargeback(long amount, long beyond, int ownBreak) {
+    void addChargeback(long amount, long beyond, int ownBreak) {
         chargedBack += amount;
         unconverted++;
         if (amount > beyond) {
@@ -124,7 +127,7 @@ public final class ConvertedLeg {
         }
     }
 
-    public boolean isComplete() {
+    boolean isComplete() {
         return converted != null && unconverted == 0;
     }
 
@@ -132,30 +135,31 @@ public final class ConvertedLeg {
      * Whether later records can't change its correction. Only a total that the upgrade left wrong can meet the bounds, and only
      * a break from the upgrade can be shared.
      */
-    public boolean isSettled() {
+    boolean isSettled() {
         return isComplete()
                 && breakNumber == 0
-                && total.minus(ofChargebacks).equals(requireNonNull(converted).refunded);
+                && total.minus(ofChargebacks).equals(requireNonNull(converted).refunded());
     }
 
     /** Null if there is nothing to correct. A leg with a break always gets one, since another leg may have changed that. */
-    public @Nullable Correction correction() {
-        LegBalance made = requireNonNull(converted);
+    @Nullable
+    Correction correction() {
+        LegBalance.Totals made = requireNonNull(converted);
         Split refunds = total.minus(ofChargebacks);
         if (breaks.isEmpty()
-                && made.breakNumber == 0
-                && made.bySeller == chargedBack
-                && refunds.equals(made.refunded)) {
+                && made.breakNumber() == 0
+                && made.bySeller() == chargedBack
+                && refunds.equals(made.refunded())) {
             return null;
         }
         return new Correction(
                 checkout,
                 seller,
-                chargedBack - made.chargedBack,
-                ofChargebacks.amount() - made.bySeller,
-                refunds.amount() - made.refunded.amount(),
-                refunds.fee() - made.refunded.fee() - boundedFee,
-                refunds.tax() - made.refunded.tax() - boundedTax,
+                chargedBack - made.chargedBack(),
+                ofChargebacks.amount() - made.bySeller(),
+                refunds.amount() - made.refunded().amount(),
+                refunds.fee() - made.refunded().fee() - boundedFee,
+                refunds.tax() - made.refunded().tax() - boundedTax,
                 breaks,
                 slips);
     }

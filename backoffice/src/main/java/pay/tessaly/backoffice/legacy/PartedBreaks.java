@@ -1,4 +1,4 @@
-package pay.tessaly.backoffice.reconcile;
+package pay.tessaly.backoffice.legacy;
 
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package pay.tessaly.backoffice.reconcile;
+package pay.tessaly.backoffice.legacy;
 
 import java.util.HashSet;
 import java.util.Iterator;
@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.money.checkout.Correction;
+import pay.tessaly.money.legacy.ConversionCheck;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.CheckoutBooks;
-import pay.tessaly.money.reconcile.ConversionCheck;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
@@ -22,7 +22,7 @@ import pay.tessaly.money.saga.OperationRef;
  * release 0.2, and the won disputes that became breaks for lack of their chargeback. Each step can be repeated, so a new
  * leader starts again.
  */
-final class Mending {
+public final class Mending {
     private static final int RECORDS_PER_TURN = 400;
     private static final int COMMANDS_PER_TURN = 10;
 
@@ -40,7 +40,8 @@ final class Mending {
     private int lastBreak;
     private boolean proposedAll;
 
-    Mending(ShardHistory history, Reconciliation state, References references, Consumer<ReconcileCommand> propose) {
+    public Mending(
+            ShardHistory history, Reconciliation state, References references, Consumer<ReconcileCommand> propose) {
         this.history = history;
         this.state = state;
         this.references = references;
@@ -48,7 +49,7 @@ final class Mending {
     }
 
     /** Does a millisecond or two of work. Returns whether more is ready. */
-    boolean work() {
+    public boolean work() {
         if (proposedAll
                 || !state.needsMending()
                 || !(state.books() instanceof CheckoutBooks books)
