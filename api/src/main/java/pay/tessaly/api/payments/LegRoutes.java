@@ -27,7 +27,6 @@ public final class LegRoutes {
         SagaCall<Checkout> call = about(exchange, seller);
         call.requireRoom();
         LegTerms terms = exchange.request().body().length == 0 ? LegTerms.WHOLE : terms(exchange.body(TERMS));
-        exchange.requireLevel(terms.since());
         call.write(new CheckoutCommand.CaptureLeg(exchange.target().segment(3), seller, terms));
     }
 

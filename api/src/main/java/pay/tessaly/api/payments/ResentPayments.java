@@ -15,6 +15,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.EveryGateway;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
@@ -144,7 +145,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
         return transfer instanceof CheckoutCommand.AskRefund refund
                 ? new RestorationCommand.BookRefund(refund, shown.parent(), shown.id(), shown.traceStatus())
                 : new LedgerCommand.BookPayOut(
-                        (LedgerCommand.PayOut) transfer,
+                        ((LedgerCommand.PayOut) transfer).at(shown.gateway()),
                         shown.traceStatus() == Trace.Status.SUCCEEDED ? shown.id() : "");
     }
 
@@ -252,7 +253,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
         for (int copy = 0; copy < most; copy++) {
             exchange.reactor().loop().schedule(copy * SEARCH_AGAIN_MS, () -> {
                 if (!hasResult[0]) {
-                    gateways.apply(exchange.reactor()).searchAny(ref, (result, found) -> {
+                    new EveryGateway(gateways.apply(exchange.reactor())).search(ref, (result, found) -> {
                         if (!hasResult[0]) {
                             hasResult[0] = true;
                             then.accept(result, found);

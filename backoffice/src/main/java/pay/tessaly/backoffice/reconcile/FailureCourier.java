@@ -10,7 +10,6 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.backup.BackupHold;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.part.PartTag;
@@ -98,8 +97,7 @@ final class FailureCourier implements Matching.OtherShards {
     }
 
     private ReconcileCommand.FailedElsewhere noticeOf(Booked failure) {
-        return new ReconcileCommand.FailedElsewhere(
-                MatchKeys.placed(failure.movement(), Gateway.placeOf(failure.owner(), gateways)));
+        return new ReconcileCommand.FailedElsewhere(MatchKeys.placed(failure.movement(), failure.place(gateways)));
     }
 
     @Override

@@ -48,8 +48,7 @@ enum FailureRow {
 
     /** For an operation that no saga has. */
     static FailureRow withoutStep(Settlements.Row row, WaitingRows rows) {
-        Settlements.Row operation =
-                new Settlements.Row(row.seq(), row.movement().failedOperation(), row.reference());
+        Settlements.Row operation = row.with(row.movement().failedOperation(), row.gateway());
         return rows.has(operation) ? WAITING : ALONE;
     }
 }

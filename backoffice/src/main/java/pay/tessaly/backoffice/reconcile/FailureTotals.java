@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
@@ -50,7 +49,8 @@ final class FailureTotals {
             Booked booked = fact.booked();
             if (booked.movement().type().isFailure()
                     && state.breaks().openedAheadOf(booked.movement(), booked.owner()) == 0) {
-                sumsOf(booked.owner())
+                byGateway
+                        .get(booked.place(byGateway.size()))
                         .add(booked.movement().currency(), booked.movement().net());
             }
         }
@@ -98,10 +98,6 @@ final class FailureTotals {
         if (booked != null && state.breaks().openedAheadOf(booked, difference.owner()) != found.number()) {
             sums.add(booked.currency(), -booked.net());
         }
-    }
-
-    private Sums sumsOf(String owner) {
-        return byGateway.get(Gateway.placeOf(owner, byGateway.size()));
     }
 
     Sums of(int gateway) {

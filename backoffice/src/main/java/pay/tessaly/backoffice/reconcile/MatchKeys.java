@@ -2,7 +2,6 @@ package pay.tessaly.backoffice.reconcile;
 
 import java.util.OptionalInt;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Booked;
@@ -10,6 +9,7 @@ import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -32,12 +32,24 @@ record MatchKeys(References references, int gateways, Books books) {
     }
 
     /** The row as it waits, with all that shows its gateway. One whose reference needn't tell has that as its parent, which its break keeps. */
-    Settlements.Row placed(Settlements.Row row, int gateway) {
+    Settlements.Row placed(Settlements.Row unplaced, int gateway) {
+        Settlements.Row row = withGateway(unplaced, gateway);
         Movement read = row.movement();
         if (read.type().isUnknown() || (read.type().isFailure() && references.parse(row.reference()) == null)) {
-            return new Settlements.Row(row.seq(), placed(read, gateway), row.reference(), row.isOfForeignType());
+            return row.with(placed(read, gateway), row.gateway());
         }
         return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, nameOf(gateway)) : row;
+    }
+
+    /** From V0_5 a payout may be at any gateway, so only the feed that its row came from tells. */
+    Settlements.Row withGateway(Settlements.Row row, int gateway) {
+        OperationRef ref =
+                gateways > 1 && books.level().atLeast(FeatureLevel.V0_5) ? references.parse(row.reference()) : null;
+        return ref != null
+                        && ref.kind() == OperationRef.Kind.PAYOUT
+                        && GatewayNumber.BY_HASH.place(ref.owner(), gateways) != gateway
+                ? row.with(row.movement(), GatewayNumber.at(gateway, gateways))
+                : row;
     }
 
     static Movement placed(Movement row, int gateway) {
@@ -53,7 +65,7 @@ record MatchKeys(References references, int gateways, Books books) {
         OptionalInt named = gatewayNamed(row.either().parent());
         return named.isPresent() || (gateways > 1 && row.owner().isEmpty())
                 ? named
-                : OptionalInt.of(Gateway.placeOf(row.owner(), gateways));
+                : OptionalInt.of(row.gateway().place(row.owner(), gateways));
     }
 
     /** The gateway whose name {@link #placed} has put there. */
@@ -72,7 +84,7 @@ record MatchKeys(References references, int gateways, Books books) {
             return gatewayNamed(row.reference()).orElse(0);
         }
         OperationRef ref = references.parse(row.reference());
-        return ref == null ? 0 : Gateway.placeOf(ref.owner(), gateways);
+        return ref == null ? 0 : row.gateway().place(ref.owner(), gateways);
     }
 
     long of(Settlements.Row row) {
@@ -85,9 +97,6 @@ record MatchKeys(References references, int gateways, Books books) {
         if (!tellGatewaysApart()) {
             return fingerprint;
         }
-        return fingerprint
-                + (booked.owner().isEmpty()
-                        ? LateFact.gatewayIn(recordKey)
-                        : Gateway.placeOf(booked.owner(), gateways));
+        return fingerprint + (booked.owner().isEmpty() ? LateFact.gatewayIn(recordKey) : booked.place(gateways));
     }
 }

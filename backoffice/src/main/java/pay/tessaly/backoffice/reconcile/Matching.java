@@ -494,7 +494,7 @@ final class Matching {
                 cause = Difference.Cause.DUPLICATE;
             }
         }
-        found.add(new Difference(cause, movement, other, row.reference(), checkout, seller));
+        found.add(new Difference(cause, movement, other, row.reference(), checkout, seller, row.gateway()));
         return true;
     }
 

@@ -242,7 +242,13 @@ final class WaitingRows {
                 if (waitsPacked(entry, batch)) {
                     long key = keyOf(entry, batch.gateway, batch.isApart);
                     long place = place(batch.gateway, entry.seq());
-                    straggle(entry.unpack(), key, place, batch.afterMs, batch.arrivedMs).historyEnd = batch.historyEnd;
+                    straggle(
+                                    keys.withGateway(entry.unpack(), batch.gateway),
+                                    key,
+                                    place,
+                                    batch.afterMs,
+                                    batch.arrivedMs)
+                            .historyEnd = batch.historyEnd;
                 }
             });
         }

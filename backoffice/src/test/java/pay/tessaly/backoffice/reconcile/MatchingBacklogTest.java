@@ -17,7 +17,6 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements.Row;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -34,6 +33,7 @@ import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
@@ -225,7 +225,7 @@ class MatchingBacklogTest {
         apply(Command.settle(new Outcome(call.ref(), Outcome.Result.SUCCEEDED, id)));
         if (isCapture) {
             list(
-                    Gateway.placeOf(call.ref().owner(), 2),
+                    GatewayNumber.BY_HASH.place(call.ref().owner(), 2),
                     new Movement(idInFeed.apply(id), Movement.Type.CAPTURE, "USD", 5, ""),
                     REFERENCES.reference(call.ref()));
         }

@@ -16,7 +16,6 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.journal.Account;
@@ -34,12 +33,14 @@ import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Stored;
 
 /** A ledger shard's payouts against two gateways' feeds, on a clock that the test moves. */
 class MatchingTest {
+    private static final int OF_S = GatewayNumber.BY_HASH.place("s", 2);
     private static final References REFERENCES = new References("test");
 
     private final ShardHistory history = new ListHistory();
@@ -136,7 +137,7 @@ class MatchingTest {
         upgrade();
         List<OperationRef> payouts = new ArrayList<>();
         for (int number = 0; payouts.size() < 2; number++) {
-            if (Gateway.placeOf("s" + number, 2) == payouts.size()) {
+            if (GatewayNumber.BY_HASH.place("s" + number, 2) == payouts.size()) {
                 payouts.add(new OperationRef(OperationRef.Kind.PAYOUT, "s" + number, "p", 1));
             }
         }
@@ -175,9 +176,9 @@ class MatchingTest {
         upgrade();
         start("p");
         finish("p");
-        list(0, "p");
+        list(OF_S, "p");
         state.apply(new ReconcileCommand.TakeBack(failure("op_p", 5), ref("p")), nowMs);
-        feeds.getFirst().add(new Settlements.Row(2, failure(id, amount), REFERENCES.reference(ref("p"))));
+        feeds.get(OF_S).add(new Settlements.Row(2, failure(id, amount), REFERENCES.reference(ref("p"))));
         pass(30);
 
         assertThat(String.join(", ", breaks())).isEqualTo(expected);
@@ -193,8 +194,8 @@ class MatchingTest {
         upgrade();
         start("p");
         finish("p");
-        list(0, "p");
-        feeds.getFirst()
+        list(OF_S, "p");
+        feeds.get(OF_S)
                 .add(new Settlements.Row(
                         2, failure("op_p", amount), hasReference ? REFERENCES.reference(ref("p")) : ""));
         pass(30);

@@ -23,6 +23,7 @@ import pay.tessaly.money.saga.OperationRef;
 public final class AbsenceProof {
     private final CallDispatcher dispatcher;
     private final OperationRef ref;
+    private final int place;
     private final OwnRows rows;
     private final ArrayDeque<SearchCanary.Sample> awaited = new ArrayDeque<>(2);
     private long chosenMs = ShardFeed.NEVER;
@@ -33,7 +34,8 @@ public final class AbsenceProof {
     /** A canary from the feed that the search has just missed. */
     private SearchCanary.@Nullable Known suspect;
 
-    AbsenceProof(CallDispatcher dispatcher, OperationRef ref) {
+    AbsenceProof(CallDispatcher dispatcher, OperationRef ref, int place) {
+        this.place = place;
         this.dispatcher = dispatcher;
         this.ref = ref;
         rows = new OwnRows(dispatcher, ref);
@@ -54,7 +56,7 @@ public final class AbsenceProof {
             sampleFeed(nowMs);
             if (awaited.isEmpty() && nowMs >= chosenAfterMs && (chosenMs < chosenAfterMs || vouchedMs() < wantedMs)) {
                 chosenMs = nowMs;
-                awaited.addAll(canaries().due(ref, nowMs));
+                awaited.addAll(canaries().due(place, nowMs));
             }
         }
         while (!awaited.isEmpty() && awaited.getFirst().shown) {
@@ -66,11 +68,11 @@ public final class AbsenceProof {
     }
 
     private void sampleFeed(long nowMs) {
-        if (canaries().takeTurnAtFeed(gateway().placeOf(ref), nowMs)) {
+        if (canaries().takeTurnAtFeed(place, nowMs)) {
             dispatcher
                     .feed()
                     .lastRows(
-                            gateway().placeOf(ref),
+                            place,
                             last -> canaries()
                                     .addFromFeed(
                                             last.reversed().stream()
@@ -84,7 +86,7 @@ public final class AbsenceProof {
     private void settledIn(Settlements.Row row, Consumer<SearchCanary.Known> then) {
         OperationRef call = dispatcher.feed().references().parse(row.reference());
         if (call != null && !row.movement().type().isLateFact()) {
-            then.accept(new SearchCanary.Known(call, row.movement().id()));
+            then.accept(new SearchCanary.Known(place, call, row.movement().id()));
         }
     }
 
@@ -97,7 +99,7 @@ public final class AbsenceProof {
             checkRow(canary, known, then);
             return;
         }
-        gateway().searchAny(known.ref(), (gatewayResult, _) -> {
+        gateway().searchAny(place, known.ref(), (gatewayResult, _) -> {
             canary.shown |= gatewayResult.isOperation();
             missed = gatewayResult == GatewayResult.Nothing.NOT_FOUND;
             if (!canary.exists && (missed || gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN)) {
@@ -109,7 +111,7 @@ public final class AbsenceProof {
 
     /** A row may be of no operation, which no search would ever show. A read by id has no lag, so it tells. */
     private void checkRow(SearchCanary.Sample canary, SearchCanary.Known known, Consumer<GatewayResult> then) {
-        gateway().readAny(known.ref(), known.operation(), answer -> {
+        gateway().readAny(place, known.ref(), known.operation(), answer -> {
             boolean tells = answer.isOperation()
                     || answer == GatewayResult.Nothing.REJECTED
                     || answer == GatewayResult.Nothing.REFERENCE_TAKEN;
@@ -152,7 +154,7 @@ public final class AbsenceProof {
         }
         return rows.haveSettled() || rows.haveUnknown()
                 ? ShardFeed.NEVER
-                : Math.max(shownUpToMs, dispatcher.feed().readToEndMs(gateway().placeOf(ref)));
+                : Math.max(shownUpToMs, dispatcher.feed().readToEndMs(place));
     }
 
     /** After a search that was answered and empty: whether the call has made nothing, given that no copy could run after this time. */

@@ -365,8 +365,13 @@ public final class CallDispatcher {
         return feed;
     }
 
-    public AbsenceProof absenceProof(OperationRef ref) {
-        return new AbsenceProof(this, ref);
+    public AbsenceProof absenceProof(GatewayCall call) {
+        return new AbsenceProof(
+                this, call.ref(), call.place(scheduler().gateway().count()));
+    }
+
+    AbsenceProof absenceProof(OperationRef ref) {
+        return new AbsenceProof(this, ref, scheduler().placeOf(ref.owner()));
     }
 
     LeaseWaiters leaseWaiters() {

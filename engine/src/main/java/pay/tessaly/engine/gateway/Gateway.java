@@ -3,7 +3,6 @@ package pay.tessaly.engine.gateway;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import pay.tessaly.base.HashRange;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -14,13 +13,8 @@ import pay.tessaly.money.saga.OperationRef;
 public interface Gateway {
     GatewayProfile profile();
 
-    /** Which of several gateways that share nothing serves this call. */
-    int placeOf(OperationRef ref);
-
-    /** @param owner see {@link OperationRef#owner} */
-    static int placeOf(String owner, int gateways) {
-        return gateways == 1 ? 0 : HashRange.of("gateway:" + owner, gateways);
-    }
+    /** How many gateways that share nothing it stands for. A call goes to its own, and a place counts from 0. */
+    int count();
 
     /** What a callback's operation must have to be this call's. */
     long fingerprint(GatewayCall call);
@@ -44,11 +38,11 @@ public interface Gateway {
     void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
 
     /** Like {@link #search}, whatever the terms. It also gives all that were asked for under the reference, oldest first. */
-    void searchAny(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then);
+    void searchAny(int place, OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then);
 
     /** Reads the call's operation by its id. */
     void read(GatewayCall call, String operation, Consumer<GatewayResult> then);
 
     /** Like {@link #read}, whatever the terms. An operation of another reference or type gives {@code REFERENCE_TAKEN}. */
-    void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then);
+    void readAny(int place, OperationRef ref, String operation, Consumer<GatewayResult> then);
 }

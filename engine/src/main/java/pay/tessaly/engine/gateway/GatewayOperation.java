@@ -10,6 +10,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -18,6 +19,7 @@ import tools.jackson.core.JsonToken;
  * The fields of a gateway's operation that matter here.
  *
  * @param reason the {@link GatewayCall#reason} in its metadata, or empty
+ * @param gateway where a search of {@link EveryGateway} found it
  */
 public record GatewayOperation(
         String id,
@@ -30,7 +32,8 @@ public record GatewayOperation(
         String declineCode,
         String actionUrl,
         long passedAtMs,
-        String reason) {
+        String reason,
+        GatewayNumber gateway) {
     /** Of several under one reference, a success counts before a pending one, and that before a decline. */
     public static final Comparator<GatewayOperation> FURTHEST_LAST =
             Comparator.comparing(GatewayOperation::traceStatus);
@@ -91,7 +94,24 @@ public record GatewayOperation(
                 declineCode,
                 actionUrl,
                 passedAtMs,
-                reason);
+                reason,
+                GatewayNumber.BY_HASH);
+    }
+
+    GatewayOperation at(GatewayNumber where) {
+        return new GatewayOperation(
+                id,
+                type,
+                reference,
+                status,
+                currency,
+                amount,
+                parent,
+                declineCode,
+                actionUrl,
+                passedAtMs,
+                reason,
+                where);
     }
 
     private static String reason(JsonParser metadata) {

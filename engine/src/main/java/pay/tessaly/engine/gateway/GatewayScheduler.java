@@ -17,6 +17,7 @@ import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -142,13 +143,13 @@ public final class GatewayScheduler {
         return safeWindowMs;
     }
 
-    /** @param owner see {@link OperationRef#owner} */
+    /** The gateway that new work of this checkout or seller is admitted by. */
     public int placeOf(String owner) {
-        return Gateway.placeOf(owner, places);
+        return GatewayNumber.BY_HASH.place(owner, places);
     }
 
     private Service serviceOf(InFlightCall inFlightCall) {
-        return new Service(places == 1 ? 0 : gateway.placeOf(inFlightCall.ref()), Priority.of(inFlightCall.kind));
+        return new Service(places == 1 ? 0 : inFlightCall.call().place(places), Priority.of(inFlightCall.kind));
     }
 
     /** The service that its latest request went to. */

@@ -63,7 +63,7 @@ public final class HttpGateway implements Gateway {
         this(endpoints, key, references, timeouts, () -> GatewayProfile.STANDARD);
     }
 
-    /** @param endpoints gateways that share nothing. An owner always uses the same one, so the list must never change */
+    /** @param endpoints gateways that share nothing. Sagas know them by their places, so the list must never change */
     public HttpGateway(
             List<Endpoint> endpoints,
             String key,
@@ -83,8 +83,8 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public int placeOf(OperationRef ref) {
-        return Gateway.placeOf(ref.owner(), endpoints.size());
+    public int count() {
+        return endpoints.size();
     }
 
     @Override
@@ -113,6 +113,7 @@ public final class HttpGateway implements Gateway {
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
         long expected = GatewayOperation.fingerprint(call, reference);
         exchange(
+                call.place(count()),
                 ref,
                 new Request("POST", path, headers, body),
                 answer -> HttpAnswers.match(HttpAnswers.operation(answer), expected),
@@ -163,7 +164,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public void search(GatewayCall call, Consumer<GatewayResult> then) {
-        find(call.ref(), body -> pick(call, HttpAnswers.operations(body, "operations")), then);
+        find(call.place(count()), call.ref(), body -> pick(call, HttpAnswers.operations(body, "operations")), then);
     }
 
     @Override
@@ -171,7 +172,7 @@ public final class HttpGateway implements Gateway {
         if (profile().needsSearch(call.ref().kind())) {
             search(call, then);
         } else {
-            get(call.ref(), pathOf(call.subject()), body -> pickCapture(call, body), then);
+            get(call.place(count()), call.ref(), pathOf(call.subject()), body -> pickCapture(call, body), then);
         }
     }
 
@@ -203,7 +204,11 @@ public final class HttpGateway implements Gateway {
     @Override
     public void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then) {
         List<String> succeeded = new ArrayList<>();
-        find(call.ref(), body -> pickAll(call, body, succeeded), found -> then.accept(found, succeeded));
+        find(
+                call.place(count()),
+                call.ref(),
+                body -> pickAll(call, body, succeeded),
+                found -> then.accept(found, succeeded));
     }
 
     private GatewayResult pickAll(GatewayCall call, byte[] body, List<String> succeeded) {
@@ -226,6 +231,7 @@ public final class HttpGateway implements Gateway {
         Headers headers = Headers.of("authorization", authorization, "content-type", "application/json");
         List<String> succeeded = new ArrayList<>();
         exchange(
+                call.place(count()),
                 call.ref(),
                 new Request("POST", CLOSE_PATH, headers, asked),
                 body -> Json.MAPPER.readTree(body).path("closed").asString("").equals(key)
@@ -235,7 +241,7 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void searchAny(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
+    public void searchAny(int place, OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
         List<GatewayOperation> asked = new ArrayList<>();
         Function<byte[], GatewayResult> reader = body -> {
             List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
@@ -249,11 +255,12 @@ public final class HttpGateway implements Gateway {
             }
             return picked;
         };
-        find(ref, reader, gatewayResult -> then.accept(gatewayResult, asked));
+        find(place, ref, reader, gatewayResult -> then.accept(gatewayResult, asked));
     }
 
-    private void find(OperationRef ref, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
-        get(ref, "/v1/operations?reference=" + references.reference(ref), reader, then);
+    private void find(
+            int place, OperationRef ref, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+        get(place, ref, "/v1/operations?reference=" + references.reference(ref), reader, then);
     }
 
     @Override
@@ -263,11 +270,11 @@ public final class HttpGateway implements Gateway {
             GatewayOperation found = HttpAnswers.operation(body);
             return found.id().equals(operation) ? HttpAnswers.match(found, expected) : GatewayResult.Nothing.MISMATCH;
         };
-        get(call.ref(), pathOf(operation), reader, then);
+        get(call.place(count()), call.ref(), pathOf(operation), reader, then);
     }
 
     @Override
-    public void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then) {
+    public void readAny(int place, OperationRef ref, String operation, Consumer<GatewayResult> then) {
         Function<byte[], GatewayResult> reader = body -> {
             GatewayOperation found = HttpAnswers.operation(body);
             if (!found.id().equals(operation)) {
@@ -278,7 +285,7 @@ public final class HttpGateway implements Gateway {
                     ? found.gatewayResult()
                     : GatewayResult.Nothing.REFERENCE_TAKEN;
         };
-        get(ref, pathOf(operation), reader, then);
+        get(place, ref, pathOf(operation), reader, then);
     }
 
     /** In a path, a plus is no space. */
@@ -287,13 +294,21 @@ public final class HttpGateway implements Gateway {
     }
 
     private void get(
-            OperationRef ref, String target, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
-        exchange(ref, Request.get(target, Headers.of("authorization", authorization)), reader, then);
+            int place,
+            OperationRef ref,
+            String target,
+            Function<byte[], GatewayResult> reader,
+            Consumer<GatewayResult> then) {
+        exchange(place, ref, Request.get(target, Headers.of("authorization", authorization)), reader, then);
     }
 
     private void exchange(
-            OperationRef ref, Request request, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
-        Endpoint endpoint = endpoints.get(placeOf(ref));
+            int place,
+            OperationRef ref,
+            Request request,
+            Function<byte[], GatewayResult> reader,
+            Consumer<GatewayResult> then) {
+        Endpoint endpoint = endpoints.get(place);
         // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
         Purpose purpose = Purpose.of(request);
         OperationRef.Kind kind = ref.kind();

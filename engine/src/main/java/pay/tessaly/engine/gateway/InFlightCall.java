@@ -113,7 +113,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     private AbsenceProof absence() {
         if (absence == null) {
-            absence = dispatcher.absenceProof(ref());
+            absence = dispatcher.absenceProof(call());
         }
         return absence;
     }
@@ -282,7 +282,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         SearchCanary canaries = dispatcher.canaries();
         if (decided.succeeded() && canaries.wantsSample(askedMs)) {
             canaries.add(
-                    ref(),
+                    call(),
                     safety == null && pending == null ? askedMs : ShardFeed.NEVER,
                     dispatcher.loop().nowMs());
         }

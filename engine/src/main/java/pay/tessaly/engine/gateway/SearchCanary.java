@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -22,7 +23,7 @@ final class SearchCanary {
     private static final long DISOWNED_FOR_MS = 2000;
 
     /** @param operation its id, if that is from a row */
-    record Known(OperationRef ref, String operation) {}
+    record Known(int place, OperationRef ref, String operation) {}
 
     static final class Sample {
         /** Newest first. Each stands in if those before it are rows of no operation. */
@@ -87,10 +88,11 @@ final class SearchCanary {
     }
 
     /** @param madeAfterMs {@link ShardFeed#NEVER} if that isn't known */
-    void add(OperationRef succeeded, long madeAfterMs, long nowMs) {
+    void add(GatewayCall succeeded, long madeAfterMs, long nowMs) {
         nextSampleMs = nowMs + SAMPLE_EVERY_MS;
-        feedDueMs.put(gateway.placeOf(succeeded), nowMs + IDLE_MS);
-        keep(new Sample(List.of(new Known(succeeded, "")), true, madeAfterMs, nowMs), seenMade);
+        int place = succeeded.place(gateway.count());
+        feedDueMs.put(place, nowMs + IDLE_MS);
+        keep(new Sample(List.of(new Known(place, succeeded.ref(), "")), true, madeAfterMs, nowMs), seenMade);
     }
 
     /** Whether the caller should now fetch the last row of this gateway's feed. */
@@ -126,12 +128,11 @@ final class SearchCanary {
         return sample.madeByMs + gateway.profile().searchLagMs() < nowMs;
     }
 
-    /** The newest of each sort that the search of this ref's gateway must show by now. */
-    List<Sample> due(OperationRef ref, long nowMs) {
+    /** The newest of each sort that the search of this gateway must show by now. */
+    List<Sample> due(int place, long nowMs) {
         return Stream.of(seenMade, fromFeed)
                 .flatMap(newestFirst -> newestFirst.stream()
-                        .filter(sample -> isDue(sample, nowMs)
-                                && gateway.placeOf(sample.known().ref()) == gateway.placeOf(ref))
+                        .filter(sample -> isDue(sample, nowMs) && sample.known().place() == place)
                         .findFirst()
                         .stream())
                 .toList();

@@ -7,25 +7,40 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.GatewayNumber;
 
 /** One gateway's own record of the money that it moved, as one reactor sees it. Rows count from 1 and never change. */
 public interface Settlements {
-    /** @param isOfForeignType whether all that is wrong with it is that the protocol lacks its type. Nodes pass that on since V0_5 */
-    record Row(long seq, Movement movement, String reference, boolean isOfForeignType) implements Encodable {
+    /**
+     * @param isOfForeignType whether all that is wrong with it is that the protocol lacks its type. Nodes pass that on since V0_5
+     * @param gateway set by the shard that has it wait, if its reference's owner hashes to another
+     */
+    record Row(long seq, Movement movement, String reference, boolean isOfForeignType, GatewayNumber gateway)
+            implements Encodable {
         /** It is no row's seq. */
         private static final int FIELDS_FOLLOW = 0;
 
         private static final int FOREIGN_TYPE = 1;
+        private static final int GATEWAY = 2;
 
         public Row(long seq, Movement movement, String reference) {
             this(seq, movement, reference, false);
         }
 
+        public Row(long seq, Movement movement, String reference, boolean isOfForeignType) {
+            this(seq, movement, reference, isOfForeignType, GatewayNumber.BY_HASH);
+        }
+
+        public Row with(Movement other, GatewayNumber at) {
+            return new Row(seq, other, reference, isOfForeignType, at);
+        }
+
         @Override
         public void write(Encoder out) {
-            if (isOfForeignType) {
+            if (isOfForeignType || gateway.isRecorded()) {
                 TaggedFields.write(out.number(FIELDS_FOLLOW))
-                        .flag(FOREIGN_TYPE, true)
+                        .flag(FOREIGN_TYPE, isOfForeignType)
+                        .number(GATEWAY, gateway.number())
                         .end();
             }
             movement.write(out.number(seq));
@@ -45,12 +60,17 @@ public interface Settlements {
         }
 
         private static TaggedFields readFields(Decoder in) {
-            return in.skipIf(FIELDS_FOLLOW) ? TaggedFields.read(in, FOREIGN_TYPE) : TaggedFields.NONE;
+            return in.skipIf(FIELDS_FOLLOW) ? TaggedFields.read(in, GATEWAY) : TaggedFields.NONE;
         }
 
         public static Row read(Decoder in) {
-            boolean isOfForeignType = readFields(in).flag(FOREIGN_TYPE);
-            return new Row(in.number(), Movement.read(in), in.text(), isOfForeignType);
+            TaggedFields fields = readFields(in);
+            return new Row(
+                    in.number(),
+                    Movement.read(in),
+                    in.text(),
+                    fields.flag(FOREIGN_TYPE),
+                    GatewayNumber.of(fields.count(GATEWAY)));
         }
     }
 

@@ -66,7 +66,7 @@ final class SpareHold {
 
     private void lookForCapture(Checkout checkout) {
         GatewayCall capture = checkout.steps().firstCapture(leg, hold, 0);
-        AbsenceProof proof = absence == null ? dispatcher.absenceProof(capture.ref()) : absence;
+        AbsenceProof proof = absence == null ? dispatcher.absenceProof(capture) : absence;
         absence = proof;
         long provableMs = voidedMs + gateway().profile().searchMarginMs(Kind.CAPTURE);
         boolean isLateEnough = dispatcher.loop().nowMs() >= provableMs;

@@ -83,9 +83,13 @@ final class HeldCalls {
     /** A refund or payout is searched for until the end, since an operator decides by its absence. */
     private void search(GatewayCall call) {
         OperationRef ref = call.ref();
-        searches.find(ref, () -> held.containsKey(ref) && !ending.contains(ref), result -> {
+        searches.find(ref, () -> isHeldAtSameGateway(call) && !ending.contains(ref), result -> {
             if (isTransfer(ref) && !result.operations().isEmpty()) {
                 examining.add(ref);
+                if (lostTransfers.moveIfElsewhere(call, result.operations().getFirst())) {
+                    leader.later(SEARCH_AGAIN_MS, () -> search(call));
+                    return;
+                }
                 lostTransfers.examine(
                         call, result.operations(), () -> call.equals(held.get(ref)), () -> handOver(call));
                 return;
@@ -109,6 +113,11 @@ final class HeldCalls {
                 leader.later(SEARCH_AGAIN_MS, () -> search(call));
             }
         });
+    }
+
+    private boolean isHeldAtSameGateway(GatewayCall call) {
+        GatewayCall now = held.get(call.ref());
+        return now != null && now.gateway().equals(call.gateway());
     }
 
     /** A late fact has lowered the call's amount. */

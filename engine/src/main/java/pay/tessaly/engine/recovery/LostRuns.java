@@ -233,7 +233,7 @@ final class LostRuns {
                     .orElse(null);
             if (shown != null && shown.traceStatus() != Trace.Status.DECLINED) {
                 leader.propose(new LedgerCommand.BookPayOut(
-                        new LedgerCommand.PayOut(ref.owner(), ref.part(), currency, shown.amount()),
+                        new LedgerCommand.PayOut(ref.owner(), ref.part(), currency, shown.amount()).at(shown.gateway()),
                         shown.traceStatus() == Trace.Status.SUCCEEDED ? shown.id() : ""));
             }
             proceed();

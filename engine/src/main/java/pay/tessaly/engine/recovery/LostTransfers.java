@@ -2,6 +2,7 @@ package pay.tessaly.engine.recovery;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateway;
@@ -65,9 +66,12 @@ final class LostTransfers {
         references = new References(reactor.view().placement().clusterName());
     }
 
-    /** Whether the lost cluster may have used this id. A run may be made again at any time. */
+    /**
+     * Whether the lost cluster may have used this id. A run may be made again at any time.
+     * So may a client's payout, whose key protects it only if it goes to the same gateway again.
+     */
     boolean mayBeForgotten(OperationRef ref) {
-        return stage() != RecoveryStage.LIVE || isOfRun(ref);
+        return stage() != RecoveryStage.LIVE || isOfRun(ref) || (ref.kind() == Kind.PAYOUT && gateway.count() > 1);
     }
 
     /** Once the feed is judged, an unknown payout is booked in one step with its returns. A known one's may still be on their way. */
@@ -147,7 +151,8 @@ final class LostTransfers {
             save(decline);
             awaitFeed(call, decline, reactor.loop().nowMs(), isHeld, otherwise);
         } else if (own == null && isOfRun(ref) && other.amount() > 0 && other.isFor(other.amount(), call.currency())) {
-            var taken = new LedgerCommand.PayOut(ref.owner(), ref.part(), call.currency(), other.amount());
+            var taken = new LedgerCommand.PayOut(ref.owner(), ref.part(), call.currency(), other.amount())
+                    .at(call.gateway());
             book(new LedgerCommand.BookPayOut(taken, ""), isHeld, otherwise);
         } else {
             otherwise.run();
@@ -166,7 +171,7 @@ final class LostTransfers {
         }
         OperationRef ref = call.ref();
         Declines.Saved saved = declines().find(decline);
-        if (saved == null || !(stage().hasResumed() || feed.readToEndMs(gateway.placeOf(ref)) > shownMs)) {
+        if (saved == null || !(stage().hasResumed() || feed.readToEndMs(call.place(gateway.count())) > shownMs)) {
             leader.later(LOOK_EVERY_MS, () -> awaitFeed(call, decline, shownMs, isHeld, otherwise));
         } else if (saved.row() == Declines.Row.NOT_TAKEN
                 && feed.rowsOf(ref.owner()).stream()
@@ -181,8 +186,22 @@ final class LostTransfers {
         OperationRef ref = call.ref();
         return ref.kind() == Kind.REFUND
                 ? RestorationCommand.BookRefund.ofRow(ref, call.amount(), call.subject(), operation)
-                : new LedgerCommand.BookPayOut(
-                        new LedgerCommand.PayOut(ref.owner(), ref.part(), call.currency(), call.amount()), operation);
+                : new LedgerCommand.BookPayOut(payOutOf(call), operation);
+    }
+
+    private static LedgerCommand.PayOut payOutOf(GatewayCall call) {
+        return new LedgerCommand.PayOut(call.ref().owner(), call.ref().part(), call.currency(), call.amount())
+                .at(call.gateway());
+    }
+
+    /** Returns whether the lost cluster asked another gateway than the call would. The payout is then moved there, which opens its call anew. */
+    boolean moveIfElsewhere(GatewayCall call, GatewayOperation shown) {
+        boolean isElsewhere = call.ref().kind() == Kind.PAYOUT
+                && shown.gateway().place(call.ref().owner(), gateway.count()) != call.place(gateway.count());
+        if (isElsewhere && sagas.level().atLeast(FeatureLevel.V0_5)) {
+            leader.propose(new LedgerCommand.BookPayOut(payOutOf(call).at(shown.gateway()), ""));
+        }
+        return isElsewhere;
     }
 
     /** A call that the command leaves open mustn't be held for good. */

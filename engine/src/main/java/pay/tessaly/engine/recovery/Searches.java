@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.EveryGateway;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
@@ -42,7 +43,7 @@ final class Searches {
 
     private final Reactor reactor;
     private final Leader leader;
-    private final Gateway gateway;
+    private final EveryGateway gateways;
     private final ShardFeed feed;
     private final References references;
     private final SincePromotion sincePromotion;
@@ -53,7 +54,7 @@ final class Searches {
     Searches(Reactor reactor, Leader leader, Gateway gateway, ShardFeed feed, SincePromotion sincePromotion) {
         this.reactor = reactor;
         this.leader = leader;
-        this.gateway = gateway;
+        gateways = new EveryGateway(gateway);
         this.feed = feed;
         this.sincePromotion = sincePromotion;
         references = new References(reactor.view().placement().clusterName());
@@ -89,7 +90,7 @@ final class Searches {
     private void send(Search search) {
         inFlight++;
         boolean isFinal = sincePromotion.isOutwaited();
-        gateway.searchAny(search.ref, (gatewayResult, operations) -> {
+        gateways.search(search.ref, (gatewayResult, operations) -> {
             if (operations.isEmpty() && gatewayResult != GatewayResult.Nothing.NOT_FOUND) {
                 retry(search);
                 return;
@@ -117,7 +118,7 @@ final class Searches {
 
     private void conclude(Search search, Result result, Iterator<String> unread) {
         if (unread.hasNext()) {
-            gateway.readAny(search.ref, unread.next(), answer -> {
+            gateways.read(search.ref, unread.next(), answer -> {
                 if (answer.isAnswer() && !answer.isOperation()) {
                     leader.later(0, () -> conclude(search, result, unread));
                 } else {

@@ -28,6 +28,7 @@ import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
 /** What is taken from the gateway's own records, and what is refused. */
@@ -46,8 +47,14 @@ class FeedReadingTest {
     @Test
     void aChargebackThatASearchFindsLeadsToItsCapture() {
         References references = new References("test");
-        var call =
-                new GatewayCall(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), 0, 5, "USD", "op_hold", "");
+        var call = new GatewayCall(
+                new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1),
+                GatewayNumber.BY_HASH,
+                0,
+                5,
+                "USD",
+                "op_hold",
+                GatewayCall.PLAIN);
         String reference = references.reference(call.ref());
         String found = """
                 {"operations": [{"id": "op_back", "type": "chargeback", "reference": "%s", "status": "succeeded", "parent": "op_capture"}]}""";

@@ -24,6 +24,7 @@ import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.SpoiledKeys;
 
@@ -132,7 +133,14 @@ class GatewaySchedulerTest {
                 _ -> null,
                 _ -> {});
         for (int i = 0; i < count; i++) {
-            dispatcher.start(new GatewayCall(new OperationRef(kind, "c" + i, "s", 1), 0, 5, "USD", "op", ""));
+            dispatcher.start(new GatewayCall(
+                    new OperationRef(kind, "c" + i, "s", 1),
+                    GatewayNumber.BY_HASH,
+                    0,
+                    5,
+                    "USD",
+                    "op",
+                    GatewayCall.PLAIN));
         }
         loop.runTimers();
     }

@@ -18,12 +18,19 @@ import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
 /** What the adapter makes of each answer. */
 class HttpGatewayTest {
-    private static final GatewayCall CALL =
-            new GatewayCall(new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1), 0, 500, "USD", "op_hold", "");
+    private static final GatewayCall CALL = new GatewayCall(
+            new OperationRef(OperationRef.Kind.CAPTURE, "c", "s", 1),
+            GatewayNumber.BY_HASH,
+            0,
+            500,
+            "USD",
+            "op_hold",
+            GatewayCall.PLAIN);
     private static final String OWN = """
             {"id": "op 1", "type": "capture", "reference": "t:c:c:s:1", "status": "succeeded", "amount": 500,
              "currency": "usd", "parent": "op_hold"}""";

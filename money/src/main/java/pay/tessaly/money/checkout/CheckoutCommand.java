@@ -120,7 +120,7 @@ public sealed interface CheckoutCommand extends Command {
     record CaptureLeg(String id, String seller, LegTerms terms) implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_3;
+            return terms.since();
         }
 
         @Override

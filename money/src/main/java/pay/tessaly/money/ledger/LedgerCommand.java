@@ -8,6 +8,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
@@ -70,6 +71,10 @@ public sealed interface LedgerCommand extends Command {
             write(PAY_OUT, out);
         }
 
+        public PayOut at(GatewayNumber gateway) {
+            return new PayOut(seller, id, currency, amount, origin.at(gateway));
+        }
+
         private void write(int tag, Encoder out) {
             origin.writeIfKnown(out.number(tag))
                     .text(seller)
@@ -109,7 +114,7 @@ public sealed interface LedgerCommand extends Command {
     record BookPayOut(PayOut asked, String paidAs) implements LedgerCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_4;
+            return asked.origin.gateway().isRecorded() ? FeatureLevel.V0_5 : FeatureLevel.V0_4;
         }
 
         @Override

@@ -16,13 +16,24 @@ import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Stored;
 
 /** A movement that this shard has on record, and whom it concerns. A payout has no checkout. */
-public record Booked(Movement movement, String checkout, String seller) implements Encodable {
+public record Booked(Movement movement, String checkout, String seller, GatewayNumber gateway) implements Encodable {
+    public Booked(Movement movement, String checkout, String seller) {
+        this(movement, checkout, seller, GatewayNumber.BY_HASH);
+    }
+
+    /** Its gateway's place in the list, if it has an {@link #owner}. */
+    public int place(int gateways) {
+        return gateway.place(owner(), gateways);
+    }
+
     /** The id that decides which checkout shard has it. */
     public String subject() {
         return checkout.isEmpty() ? movement.id() : checkout;
@@ -108,8 +119,24 @@ public record Booked(Movement movement, String checkout, String seller) implemen
         String currency = checkout.order().currency();
         long amount = sold.split().amount();
         CheckoutSteps steps = checkout.steps();
-        offer(steps.capture(leg), Movement.Type.CAPTURE, currency, amount, checkout.key(), sold.seller(), action);
-        offer(steps.reversal(leg), Movement.Type.REFUND, currency, amount, checkout.key(), sold.seller(), action);
+        offer(
+                steps.capture(leg),
+                Movement.Type.CAPTURE,
+                currency,
+                amount,
+                checkout.key(),
+                sold.seller(),
+                checkout.gateway(),
+                action);
+        offer(
+                steps.reversal(leg),
+                Movement.Type.REFUND,
+                currency,
+                amount,
+                checkout.key(),
+                sold.seller(),
+                checkout.gateway(),
+                action);
     }
 
     private static void forEachIn(Saga saga, Consumer<Booked> action) {
@@ -122,6 +149,7 @@ public record Booked(Movement movement, String checkout, String seller) implemen
                         refund.split().amount(),
                         Saga.ownerOf(saga.key()),
                         refund.seller(),
+                        refund.gateway(),
                         action);
             case Payout payout ->
                 offer(
@@ -131,6 +159,7 @@ public record Booked(Movement movement, String checkout, String seller) implemen
                         payout.amount(),
                         "",
                         Saga.ownerOf(saga.key()),
+                        payout.gateway(),
                         action);
             default -> {}
         }
@@ -143,20 +172,26 @@ public record Booked(Movement movement, String checkout, String seller) implemen
             long amount,
             String checkout,
             String seller,
+            GatewayNumber gateway,
             Consumer<Booked> action) {
         if (step.hasSucceeded()) {
             action.accept(new Booked(
-                    new Movement(step.operation(), type, currency, amount - step.withheld(), ""), checkout, seller));
+                    new Movement(step.operation(), type, currency, amount - step.withheld(), ""),
+                    checkout,
+                    seller,
+                    gateway));
         }
     }
 
     @Override
     public void write(Encoder out) {
         movement.write(out);
-        out.text(checkout).text(seller);
+        Origin.UNKNOWN.at(gateway).writeIfKnown(out).text(checkout).text(seller);
     }
 
     public static Booked read(Decoder in) {
-        return new Booked(Movement.read(in), in.text(), in.text());
+        Movement movement = Movement.read(in);
+        GatewayNumber gateway = Origin.readIfKnown(in).gateway();
+        return new Booked(movement, in.text(), in.text(), gateway);
     }
 }

@@ -3,15 +3,31 @@ package pay.tessaly.money.reconcile;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Ownership;
+import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Step;
 
 /** What reconciliation needs of a shard's own records, whichever kind of shard it is. */
 public sealed interface Books permits CheckoutBooks, PayoutBooks {
+    SagaStateMachine shard();
+
+    /** That of the checkout or payout. A shard that lacks it can only go by the hash. */
+    default GatewayNumber gatewayOf(OperationRef ref) {
+        return switch (shard().find(
+                        ref.kind() == OperationRef.Kind.PAYOUT ? Saga.key(ref.owner(), ref.part()) : ref.owner())) {
+            case Checkout checkout -> checkout.gateway();
+            case OneStepSaga payout -> payout.gateway();
+            case null, default -> GatewayNumber.BY_HASH;
+        };
+    }
+
     /** Whether a late fact can be booked. */
     enum Fit {
         NOW,

@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.Origin;
 
 /**
  * How the two records of one operation differ. A side that lacks the operation is null, and what isn't known is empty.
  *
  * @param reference the one in the gateway's row
+ * @param gateway whose feed had the row, as far as the owner decides that
  */
 public record Difference(
         Cause cause,
@@ -21,8 +24,19 @@ public record Difference(
         @Nullable Movement inLedger,
         String reference,
         String checkout,
-        String seller)
+        String seller,
+        GatewayNumber gateway)
         implements Encodable {
+    public Difference(
+            Cause cause,
+            @Nullable Movement atGateway,
+            @Nullable Movement inLedger,
+            String reference,
+            String checkout,
+            String seller) {
+        this(cause, atGateway, inLedger, reference, checkout, seller, GatewayNumber.BY_HASH);
+    }
+
     public enum Cause {
         MISSING_IN_LEDGER,
         MISSING_AT_GATEWAY,
@@ -89,7 +103,14 @@ public record Difference(
         Movement row = requireNonNull(atGateway == null ? later.atGateway : atGateway);
         Movement own = requireNonNull(inLedger == null ? later.inLedger : inLedger);
         Cause now = row.fingerprint() == own.fingerprint() ? cause : Cause.between(row, own);
-        return new Difference(now, row, own, atGateway == null ? later.reference : reference, checkout, seller);
+        return new Difference(
+                now,
+                row,
+                own,
+                atGateway == null ? later.reference : reference,
+                checkout,
+                seller,
+                atGateway == null ? later.gateway : gateway);
     }
 
     /** Whether both sides have the operation, as different things. */
@@ -103,16 +124,16 @@ public record Difference(
     }
 
     Difference withRow(Movement row) {
-        return new Difference(cause, row, inLedger, reference, checkout, seller);
+        return new Difference(cause, row, inLedger, reference, checkout, seller, gateway);
     }
 
     Difference because(Cause other) {
-        return new Difference(other, atGateway, inLedger, reference, checkout, seller);
+        return new Difference(other, atGateway, inLedger, reference, checkout, seller, gateway);
     }
 
     @Override
     public void write(Encoder out) {
-        writeSide(atGateway, out.choice(cause));
+        writeSide(atGateway, Origin.UNKNOWN.at(gateway).writeIfKnown(out).choice(cause));
         writeSide(inLedger, out);
         out.text(reference).text(checkout).text(seller);
     }
@@ -125,12 +146,14 @@ public record Difference(
     }
 
     public static Difference read(Decoder in) {
+        GatewayNumber gateway = Origin.readIfKnown(in).gateway();
         return new Difference(
                 in.choice(Cause.ALL),
                 in.flag() ? Movement.read(in) : null,
                 in.flag() ? Movement.read(in) : null,
                 in.text(),
                 in.text(),
-                in.text());
+                in.text(),
+                gateway);
     }
 }

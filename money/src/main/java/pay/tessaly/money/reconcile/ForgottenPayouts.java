@@ -48,7 +48,7 @@ final class ForgottenPayouts implements Ledger.Forgotten {
         if (row.amount() != asked.amount() || !row.currency().equals(asked.currency())) {
             return Verdict.ID_REUSED;
         }
-        ledger.bookPaid(asked, row.id(), nowMs, effects);
+        ledger.bookPaid(asked.at(found.difference().gateway()), row.id(), nowMs, effects);
         for (Movement returned : returnsByPayout.getOrDefault(key, List.of())) {
             reconciliation.apply(new ReconcileCommand.TakeBack(returned, asked.firstAttempt()), nowMs);
         }

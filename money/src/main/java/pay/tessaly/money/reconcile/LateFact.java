@@ -25,7 +25,7 @@ public record LateFact(
 
     /**
      * The history's key, which is also its event's. An id is unique only at its own gateway, so from V0_4 the key also has the
-     * fact's owner, from which that gateway follows, or else the gateway's number.
+     * fact's owner, or else the gateway's number.
      */
     static String key(Booked fact, int gateway, FeatureLevel level) {
         String operation = fact.movement().id();
@@ -113,7 +113,7 @@ public record LateFact(
     }
 
     LateFact announced(String seller, long nowMs) {
-        var named = new Booked(booked.movement(), booked.checkout(), seller);
+        var named = new Booked(booked.movement(), booked.checkout(), seller, booked.gateway());
         return new LateFact(shard, series, number, named, nowMs, transfer, false);
     }
 }

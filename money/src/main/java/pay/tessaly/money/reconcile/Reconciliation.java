@@ -22,6 +22,7 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -231,7 +232,8 @@ public final class Reconciliation implements Encodable {
         }
         if (booked.fingerprint() != row.fingerprint()) {
             Difference.Cause cause = Difference.Cause.between(row, booked);
-            var both = new Difference(cause, row, booked, found.reference(), found.checkout(), found.seller());
+            var both = new Difference(
+                    cause, row, booked, found.reference(), found.checkout(), found.seller(), found.gateway());
             // Both totals have the booked failure already.
             both.amounts().forEach(atGateway::add);
             breaks.add(both, inLedger, nowMs);
@@ -320,7 +322,12 @@ public final class Reconciliation implements Encodable {
 
     void record(Movement fact, OperationRef parent, String seller, boolean isSilent, long nowMs) {
         boolean isTransfer = parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND;
-        record(new Booked(fact, checkoutOf(parent), seller), 0, isTransfer ? parent.part() : "", isSilent, nowMs);
+        record(
+                new Booked(fact, checkoutOf(parent), seller, books.gatewayOf(parent)),
+                0,
+                isTransfer ? parent.part() : "",
+                isSilent,
+                nowMs);
         if (fact.type().isFailure()) {
             countFailure(fact, parent.owner(), nowMs);
             if (keepsDeclines()) {
@@ -353,9 +360,12 @@ public final class Reconciliation implements Encodable {
             EntryKind kind = row.type() == Movement.Type.FEE
                     ? EntryKind.GATEWAY_FEE
                     : row.net() < 0 ? EntryKind.TRANSFER_TO_BANK : EntryKind.TRANSFER_FROM_BANK;
+            GatewayNumber source =
+                    books.level().atLeast(FeatureLevel.V0_5) ? GatewayNumber.of(gateway + 1) : GatewayNumber.BY_HASH;
             if (row.amount() != 0) {
                 books.post(
-                        new Entry(kind, "", row.currency(), Split.whole(Math.abs(row.amount())), "", "", row.id()),
+                        new Entry(kind, "", row.currency(), Split.whole(Math.abs(row.amount())), "", "", row.id())
+                                .at(source),
                         nowMs);
             }
             record(new Booked(row, "", ""), gateway, "", false, nowMs);

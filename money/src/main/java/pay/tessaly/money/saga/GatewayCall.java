@@ -20,18 +20,6 @@ public record GatewayCall(
         Detail detail) {
     public static final Detail PLAIN = new Plain();
 
-    /** A plain call, to the gateway that its owner hashes to. */
-    public GatewayCall(OperationRef ref, long sinceMs, long amount, String currency, String subject, String reason) {
-        this(
-                ref,
-                GatewayNumber.BY_HASH,
-                sinceMs,
-                amount,
-                currency,
-                subject,
-                reason.isEmpty() ? PLAIN : new Undoing(reason));
-    }
-
     /** What only some calls have. */
     public sealed interface Detail {}
 

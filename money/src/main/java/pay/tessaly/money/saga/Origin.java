@@ -40,7 +40,7 @@ public record Origin(GatewayNumber gateway, Requester requester) {
                         GatewayNumber.of(fields.count(GATEWAY)), Requester.of(fields.text(KEY), fields.text(ACTOR)));
     }
 
-    /** For a released form that has no other tagged fields. It goes before an id or a currency, neither of which is long enough to look like it. */
+    /** For a released form that has no other tagged fields. It goes before an id, a currency or an enum's constant, which can't look like it. */
     public Encoder writeIfKnown(Encoder out) {
         return write(TaggedFields.writeIfAny(out)).end();
     }
