@@ -35,5 +35,18 @@ The suite `parts` takes one busy cluster through a split at the old level, an up
 
 It found each of 11 planted bugs within six seeds, and no bug in the code as it was.
 
-It can't see a split lose something that names no checkout, such as a count or a total. A part that divides such state needs a check of its own, as `split-holds` has for the count of parked holds.
+Two builds were also compared directly. For three seeds, every command that a leader applied at level 3 was given to the classes of 0.4.0, with the image and the history from just before it.
+All 3,913 gave the same image, reply and records, byte for byte. Nine of them gave a shard's ids up, and 27 copied a parent's records. That check needs the old build, so it isn't kept.
+
+The suite can't see a split lose something that names no checkout, such as a count or a total. A part that divides such state needs a check of its own, as `split-holds` has for the count of parked holds.
 Nor does it look inside a part: a new field of the sagas counts as filled as soon as they hold anything.
+
+## Queries, screens and instructions
+
+The same review found that reading had effects. Six kinds of query settled a call, cut a backup or took room in the admission, and `screen` took callbacks and appended to the bytes that were logged.
+Looking for them turned up two more: the start of a verification, and the recovery's requests. All eight are now `Instruction`s, and a callback is a `Callback`.
+
+A message type of their own on the wire was considered. Nodes of 0.4.0 send them as reads and writes throughout an upgrade, so a new type would have been a second path beside one that must stay. They keep their bytes.
+
+A command now passes a screen, which only refuses, and then the admission, which takes room for its work and so can't be free of effects. The leader returns a `Decision`, which may name another command to log.
+The screen looks an id up only while intake is paused, so a new checkout is still searched for once.

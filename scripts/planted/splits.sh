@@ -5,8 +5,8 @@
 plant split-no-pause split-ambush split/SplitDuty 'stint.endForSplit(child);' ''
 plant split-stale-read split-story leader/CheckoutLeader 'redirect(Subjects.of(query))' 'redirect(null)'
 plant split-stale-write split-story leader/CheckoutLeader 'redirect(Subjects.of(command))' 'redirect(null)'
-plant split-forgets-refunds split-story split/HistoryPiece 'case Stored.BREAK, Stored.BREAK_INDEX -> true;' 'case Stored.BREAK, Stored.BREAK_INDEX -> true; case Stored.REFUNDABLE -> false;'
-plant split-forgets-checkouts split-story split/HistoryPiece 'case Stored.BREAK, Stored.BREAK_INDEX -> true;' 'case Stored.BREAK, Stored.BREAK_INDEX -> true; case Stored.CHECKOUT -> false;'
+plant split-forgets-refunds split-story split/HistoryPiece 'query.slice.contains(id)' 'query.slice.contains(id) && item.kind() != Stored.REFUNDABLE'
+plant split-forgets-checkouts split-story split/HistoryPiece 'query.slice.contains(id)' 'query.slice.contains(id) && item.kind() != Stored.CHECKOUT'
 plant split-both-wake split-holds checkout/Orchestrator 'ownership::owns' '_ -> true'
 plant split-parked-twice split-holds saga/ParkedSagas 'count -= sagas;' ''
 

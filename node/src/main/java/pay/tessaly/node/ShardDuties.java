@@ -27,7 +27,6 @@ import pay.tessaly.engine.part.Stint;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitDuty;
-import pay.tessaly.engine.split.SplitState;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
@@ -68,7 +67,7 @@ record ShardDuties(
                 .with(
                         PartTag.SEARCH,
                         new SearchDuty(site, stint, orchestrator, state.part(StoredRuns.class), stretchBytes))
-                .with(PartTag.SPLITS, new SplitDuty(site.reactor(), site.shard(), stint, state.part(SplitState.class)));
+                .with(PartTag.SPLITS, new SplitDuty(site.reactor(), site.shard(), stint, state));
     }
 
     private Duties ofLedger(Stint stint) {

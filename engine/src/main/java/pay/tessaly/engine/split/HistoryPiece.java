@@ -9,8 +9,8 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.reconcile.LateFact;
-import pay.tessaly.money.reconcile.TickedRows;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Stored;
 
 /** The records in a stretch of a parent's history that its child needs. */
@@ -36,19 +36,18 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
     record Query(int child, HashSlice slice, long from) implements Encodable {
         @Override
         public void write(Encoder out) {
-            slice.write(out.number(SplitCommand.TAG).number(from).number(child));
+            slice.write(out.number(PartTag.SPLITS.number()).number(from).number(child));
         }
 
         static Query read(Decoder in) {
-            in.number();
             long from = in.number();
             return new Query(in.count(), HashSlice.read(in), from);
         }
     }
 
     /** Null if no record starts where the child says. */
-    static @Nullable HistoryPiece of(ShardHistory history, Query query) {
-        Scan scan = new Scan(query);
+    static @Nullable HistoryPiece of(ShardHistory history, List<Part> parts, Query query) {
+        Scan scan = new Scan(parts, query);
         if (!history.scan(query.from, scan)) {
             return null;
         }
@@ -58,6 +57,7 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
     }
 
     private static final class Scan implements Predicate<ShardHistory.Item> {
+        final List<Part> parts;
         final Query query;
         final List<Copied> records = new ArrayList<>();
         long next;
@@ -65,7 +65,8 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
         int bytes;
         boolean hasHandover;
 
-        Scan(Query query) {
+        Scan(List<Part> parts, Query query) {
+            this.parts = parts;
             this.query = query;
             next = query.from;
         }
@@ -86,20 +87,15 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
                     && !hasHandover;
         }
 
-        /** Whom a break concerns can change with its version, so the child gets them all, and goes by the last. */
         private boolean isWanted(ShardHistory.Item item) {
-            return switch (item.kind()) {
-                case Stored.HANDOVER -> HandoverPart.read(item).child() == query.child;
-                case Stored.BREAK, Stored.BREAK_INDEX -> true;
-                case Stored.TICKED_ROWS -> TickedRows.goesWith(item.key(), query.slice::contains);
-                case Stored.LATE_FACT ->
-                    query.slice.contains(
-                            LateFact.read(item.value().fork()).booked().subject());
-                default -> {
-                    String id = Stored.idIn(item.key());
-                    yield !id.isEmpty() && query.slice.contains(id);
-                }
-            };
+            if (item.kind() == Stored.HANDOVER) {
+                return HandoverPart.read(item).child() == query.child;
+            }
+            String id = Stored.idIn(item.key());
+            if (!id.isEmpty()) {
+                return query.slice.contains(id);
+            }
+            return parts.stream().anyMatch(part -> part.splitting().childNeeds(item, query.slice));
         }
     }
 

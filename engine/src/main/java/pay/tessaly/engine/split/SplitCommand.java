@@ -9,8 +9,6 @@ import pay.tessaly.money.part.PartTag;
 
 /** The steps of a split, in their order. Each may be repeated. Since V0_3. */
 sealed interface SplitCommand extends Encodable {
-    int TAG = 90;
-
     /** In the child's log, from its own leader. The piece that ends the handover makes it the owner. */
     record Copy(HistoryPiece piece) implements SplitCommand {}
 

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.split;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -12,6 +13,8 @@ import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.part.Stint;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.saga.Ownership;
 
 /** A leader's share in splits. A parent's serves its history and gives its ids up, and a child's fills its shard. */
@@ -19,13 +22,15 @@ public final class SplitDuty implements Duty {
     private static final Answer DONE = new Answer.Ok(new byte[0]);
 
     private final Stint stint;
+    private final List<Part> parts;
     private final SplitState state;
     private final Ownership ownership;
     private final @Nullable Filler filler;
 
-    public SplitDuty(Reactor reactor, Shard shard, Stint stint, SplitState state) {
+    public SplitDuty(Reactor reactor, Shard shard, Stint stint, ShardState shardState) {
         this.stint = stint;
-        this.state = state;
+        parts = shardState.parts();
+        state = shardState.part(SplitState.class);
         ownership = state.ownership();
         Split origin = reactor.view().placement().splits().thatMade(shard.id());
         filler = origin == null ? null : new Filler(reactor, stint, state, origin);
@@ -56,9 +61,7 @@ public final class SplitDuty implements Duty {
 
     @Override
     public void read(Decoder query, Consumer<Answer> reply) {
-        long from = query.number();
-        HistoryPiece piece =
-                HistoryPiece.of(state.history, new HistoryPiece.Query(query.count(), HashSlice.read(query), from));
+        HistoryPiece piece = HistoryPiece.of(state.history, parts, HistoryPiece.Query.read(query));
         reply.accept(piece == null ? Answer.unavailable("the shard has no such history to give") : Answer.ok(piece));
     }
 

@@ -4,6 +4,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.ShardHistory;
 
 /**
  * Both sides of a split, for one {@link Part}. The child first copies records from its parent's history. Then the parent
@@ -41,6 +42,14 @@ public interface Splitting {
      * @param written the parent's level at the time, which may be below the child's
      */
     void take(Decoder in, FeatureLevel written, CopiedPositions positions);
+
+    /**
+     * In the parent: whether the child needs a copy of this record. It is asked only of those whose key starts with no id, since the others go with that id.
+     * It must leave the record's value unread.
+     */
+    default boolean childNeeds(ShardHistory.Item record, HashSlice given) {
+        return false;
+    }
 
     /** In the child: returns true if the part appends this copy of a parent's record itself, so as to take note of it. */
     default boolean inherit(int kind, String key, Decoder value) {
