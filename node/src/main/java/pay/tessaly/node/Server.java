@@ -23,7 +23,6 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.gateway.CallTimeouts;
-import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.gateway.GatewayTime;
@@ -94,11 +93,8 @@ public final class Server {
                         .start()
                 : null;
         new GatewayTime(host.loops().getFirst(), node.clock(), endpoints.apply(0), config.gatewayKey()).start();
-        GatewayProfile declared = config.gatewayProfile();
-        if (declared != null) {
-            Reactor first = node.reactors().getFirst();
-            first.loop().execute(() -> ProfileInForce.share(first, self, declared));
-        }
+        Reactor first = node.reactors().getFirst();
+        first.loop().execute(() -> ProfileInForce.share(first, self, config.gatewayProfile()));
         new LossPause(
                         node.reactors().getFirst(),
                         node.settingsReach(),

@@ -8,6 +8,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.gateway.ManualSettlement.Report;
 import pay.tessaly.engine.gateway.ManualSettlement.Status;
@@ -61,6 +62,12 @@ final class SettleRoute {
         };
         if (operation.isEmpty() && body.has("gateway_operation")) {
             throw body.invalid("gateway_operation", "must name the operation of a call that succeeded");
+        }
+        if (operation.length() > GatewayOperation.MAX_ID_CHARS) {
+            throw body.invalid(
+                    "gateway_operation",
+                    "is too long: it has %d characters, and the adapter must give ids of at most %d"
+                            .formatted(operation.length(), GatewayOperation.MAX_ID_CHARS));
         }
         int attempt = (int) body.whole("attempt", 1, Integer.MAX_VALUE, 0);
         if (References.isRetriedWhenDeclined(named)) {

@@ -9,7 +9,7 @@ import pay.tessaly.money.reconcile.Movement;
 /** What a row of the feed means. Rows never change, so one that was refused would stop the feed for good. */
 public final class FeedRows {
     private static final long NOT_A_NUMBER = Long.MIN_VALUE;
-    private static final int MAX_ID_CHARS = 255;
+    private static final int MAX_ID_CHARS = GatewayOperation.MAX_ID_CHARS;
     private static final int CURRENCY_CHARS = 3;
     private static final int MAX_SHOWN_CHARS = 64;
     private static final int MAX_REFERENCE_CHARS = 200;

@@ -34,7 +34,7 @@ public final class PartsJourney implements Scenario {
         PartsJourney journey = new PartsJourney(world);
         world.machines().forEach(journey.witness::watch);
         world.machines().forEach(journey::restart);
-        Traffic.start(world);
+        Traffic.start(world, journey.witness);
 
         journey.trade();
         journey.splitInto(2);

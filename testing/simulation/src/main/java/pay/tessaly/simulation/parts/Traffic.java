@@ -5,6 +5,8 @@ import java.util.regex.Pattern;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.checkout.LaterSearches;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
@@ -21,15 +23,17 @@ final class Traffic {
 
     private final World world;
     private final Timeline time;
+    private final Witness witness;
     private int orders;
     private int asked;
 
-    private Traffic(World world) {
+    private Traffic(World world, Witness witness) {
+        this.witness = witness;
         this.world = world;
         time = world.time();
     }
 
-    static void start(World world) {
+    static void start(World world, Witness witness) {
         world.gateway().setWeather(Weather.parse("""
                 {"latency_ms": {"p50": 200, "p99": 1500}, "error_500_before": 0.1, "error_500_after": 0.03,
                  "decline_capture": 0.03, "async": 0.1}"""));
@@ -39,7 +43,7 @@ final class Traffic {
         Violation.unless(added.isSuccess(), "the webhook wasn't added: %s", added);
         // It brings breaks and late facts. Its checks are for a cluster that is never restored.
         var _ = new Discrepancies(world);
-        world.time().repeat(MEAN_GAP_MS, world::isFaulty, new Traffic(world)::act);
+        world.time().repeat(MEAN_GAP_MS, world::isFaulty, new Traffic(world, witness)::act);
     }
 
     private void act() {
@@ -53,8 +57,14 @@ final class Traffic {
             case 5, 6 ->
                 send("PUT", "/v1/sellers/" + seller + "/payouts/p" + asked, "{\"currency\": \"USD\", \"amount\": 50}");
             case 7 -> send("PUT", "/v1/payout-runs/run" + asked, "{\"currency\": \"USD\"}");
+            case 8 -> endHoldWatch(recent.substring(recent.lastIndexOf('/') + 1));
             default -> checkOut(seller);
         }
+    }
+
+    /** A leader would do so only after minutes. */
+    private void endHoldWatch(String id) {
+        witness.propose(PartTag.LATER_SEARCHES, LaterSearches.searched(id, List.of(), false));
     }
 
     private void checkOut(String seller) {

@@ -6,8 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
@@ -18,6 +21,7 @@ import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.part.ShardMachine;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.ShardState;
 import pay.tessaly.node.ShardStates;
@@ -38,6 +42,9 @@ final class Witness {
     private final SplitCheck splits = new SplitCheck();
     private final Map<String, Origin> images = new HashMap<>();
 
+    /** By checkout shard, how to propose as its latest leader. */
+    private final Map<Integer, BiConsumer<PartTag, Encodable>> proposers = new TreeMap<>();
+
     Witness(Passages passages) {
         this.passages = passages;
     }
@@ -50,6 +57,11 @@ final class Witness {
                     ? new Watched(machine.name(), reactor, shard, history, parts)
                     : real;
         });
+    }
+
+    /** Has the leader of each checkout shard that has this part propose a command, which no caller could send. */
+    void propose(PartTag tag, Encodable command) {
+        proposers.values().forEach(proposer -> proposer.accept(tag, command));
     }
 
     private final class Watched implements StateMachine {
@@ -155,6 +167,16 @@ final class Witness {
         @Override
         public LeaderRole lead(Leader leader) {
             hasLed = true;
+            if (shard.kind().equals(ShardKinds.CHECKOUT)) {
+                proposers.put(
+                        shard.id(),
+                        (tag, command) -> reactor.loop()
+                                .execute(() -> leader.ifLeading(() -> {
+                                    if (state.level().atLeast(tag.since())) {
+                                        leader.propose(command);
+                                    }
+                                })));
+            }
             return real.lead(leader);
         }
 

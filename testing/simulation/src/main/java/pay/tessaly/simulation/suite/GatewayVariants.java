@@ -20,14 +20,23 @@ final class GatewayVariants {
             "challenges", 4,
             "split-legs", 2);
 
+    private static final Map<String, Integer> LONG_IDS =
+            Map.of("faults", 8, "reconcile", 4, "restore", 2, "lost-history", 1);
+
     private GatewayVariants() {}
 
     static Stream<Listed> of(List<Listed> plain) {
-        return variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys);
+        return Stream.concat(
+                variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
+                variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds));
     }
 
     private static void closeKeys(World world) {
         world.declare(new GatewayProfile(30_000, 2000, true, true, Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
+    }
+
+    private static void lengthenIds(World world) {
+        world.gateway().control("PUT", "/sim/ids", "{\"length\": 255}");
     }
 
     private static Stream<Listed> variants(
