@@ -35,6 +35,9 @@ So an unpaced copy can stop all payments, but only on a device that takes about 
 Fewer copies at once don't help, so that change was dropped. What is left is to pace a wiped node's copy by its peers' disks, which leaves shards a replica short for longer. It wasn't built.
 A first model let a copy end while its last write was still in the queue, and overstated the stall as 5.4 s.
 
-**Test.** `SharedDiskTest.aNodeThatIsRebuiltStopsNoPayments` is expected to fail.
+**The 0.3 s was one seed's luck.** An unrelated change gave that seed other random numbers, and 2.3 s. Over twelve seeds, a node that has its folder stops payments for 0.3 to 4.0 s on 0.4.0, and for over 2 s in four of them.
+The build of that day took 0.4 to 3.4 s, and over 2 s in two. So on such a disk a plain restart has the bug too.
+
+**Test.** `SharedDiskTest.aNodeThatIsRebuiltStopsNoPayments` and `noRestartStopsPayments` are expected to fail. Each has 21 seeds, and the median restart must stay under 2 s.
 
 **What to do.** Give each node a disk of its own, and repeat refused requests, as the clients do.
