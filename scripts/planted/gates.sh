@@ -10,6 +10,7 @@ plant call-unarchived gates gateway/CallGate 'if (gate.hasPassed(entry))' 'if (t
 plant void-spare-unarchived gates gateway/SpareHold 'gate().whenArchived(' 'gate().whenArchived(0, '
 plant post-unarchived gates leader/OutboxRelay 'gate().whenArchived(' 'gate().whenArchived(0, '
 plant notice-unarchived gates payouts/NoticeCourier 'gate.whenArchived(' 'gate.whenArchived(0, '
+plant failure-unarchived gates reconcile/FailureCourier 'gate.whenArchived(' 'gate.whenArchived(0, '
 plant webhook-unarchived gates events/Delivery 'leader.gate().hasPassed(leader.gate().applied())' true
 plant setting-unarchived gates upload/PlacementUploader 'if (hasSettings && !busy)' 'if (true)'
 plant split-unarchived gates split/Filler 'leader.gate().whenArchived(() -> router.write(shard, command, reply));' \

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -30,6 +31,7 @@ final class FailureCourier implements Matching.OtherShards {
     private static final long PAUSE_MS = 1000;
 
     private final Reactor reactor;
+    private final Gate gate;
     private final int shard;
     private final Reconciliation state;
     private final int gateways;
@@ -46,12 +48,14 @@ final class FailureCourier implements Matching.OtherShards {
 
     FailureCourier(
             Reactor reactor,
+            Gate gate,
             int shard,
             Reconciliation state,
             int gateways,
             BackupHold backup,
             Consumer<ReconcileCommand> propose) {
         this.reactor = reactor;
+        this.gate = gate;
         this.shard = shard;
         this.state = state;
         this.gateways = gateways;
@@ -115,16 +119,20 @@ final class FailureCourier implements Matching.OtherShards {
 
     private boolean deliver(ReconcileCommand command, String kind, String id) {
         if (sent.putIfAbsent(command, false) == null) {
-            int target = reactor.view().placement().owner(kind, id).id();
-            reactor.router().write(target, PartTag.RECONCILIATION.address(command), answer -> {
-                if (answer instanceof Answer.Ok) {
-                    sent.put(command, true);
-                } else {
-                    sent.remove(command);
-                    dueMs = reactor.loop().nowMs() + PAUSE_MS;
-                }
-            });
+            gate.whenArchived(() ->
+                    send(command, reactor.view().placement().owner(kind, id).id()));
         }
         return !backup.isHolding() && sent.remove(command, true);
+    }
+
+    private void send(ReconcileCommand command, int target) {
+        reactor.router().write(target, PartTag.RECONCILIATION.address(command), answer -> {
+            if (answer instanceof Answer.Ok) {
+                sent.put(command, true);
+            } else {
+                sent.remove(command);
+                dueMs = reactor.loop().nowMs() + PAUSE_MS;
+            }
+        });
     }
 }

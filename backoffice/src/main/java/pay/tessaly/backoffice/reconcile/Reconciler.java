@@ -89,7 +89,13 @@ final class Reconciler implements Duty {
         failures = new FailureTotals(state, context.feeds().size());
         resolvedRows = new ResolvedRows(state, context.feeds().size());
         courier = new FailureCourier(
-                reactor, context.shard().id(), state, context.feeds().size(), backup, this::propose);
+                reactor,
+                leader.gate(),
+                context.shard().id(),
+                state,
+                context.feeds().size(),
+                backup,
+                this::propose);
         matching = new Matching(
                 context.history(), state, references, context.feeds().size(), this::propose, courier, startedMs);
         var witness = new FeedWitness(matching, context.feeds(), state.breaks(), () -> committedUpToMs);

@@ -28,12 +28,13 @@ import pay.tessaly.simulation.world.World;
  * commits, and still answers the looks for the seal. That thing must not get out until the store has it, and then must.
  */
 public final class GateStories implements Scenario {
-    public static final int COUNT = 11;
+    public static final int COUNT = 12;
 
     private static final String CHECKOUT = "/v1/checkouts/c1";
     private static final long HELD_MS = 6000;
     private static final long RELEASED_WITHIN_MS = 30_000;
     private static final long LATENCY_MS = 300;
+    private static final Response UNAVAILABLE = new Response(503, Headers.NONE, new byte[0]);
 
     private final World world;
     private final Timeline time;
@@ -75,6 +76,7 @@ public final class GateStories implements Scenario {
                 this::setting,
                 this::split,
                 this::spareHold,
+                this::lateFailure,
                 this::whatDoesNotWait);
         // The first leaders have gone where they are preferred by then.
         time.passMs(8000);
@@ -111,8 +113,8 @@ public final class GateStories implements Scenario {
     private void outbox() {
         world.client().await("PUT", CHECKOUT, order("tok"));
         fillStore();
-        long before = ledgerHistory();
-        requireHeld("a sale's entry", () -> ledgerHistory() > before);
+        long before = historyOf(ShardKinds.LEDGER);
+        requireHeld("a sale's entry", () -> historyOf(ShardKinds.LEDGER) > before);
     }
 
     private void webhook() {
@@ -133,7 +135,7 @@ public final class GateStories implements Scenario {
         world.client().call("PUT", "/v1/payout-holds/for-the-audit", "{\"reason\": \"an audit\"}", _ -> {});
         requireHeld(
                 "a notice to another ledger shard",
-                () -> ledgers().stream()
+                () -> leaders(ShardKinds.LEDGER).stream()
                         .allMatch(replica ->
                                 new String(replica.machine().toBytes(), ISO_8859_1).contains("for-the-audit")));
     }
@@ -173,6 +175,21 @@ public final class GateStories implements Scenario {
         world.gateway().intercept(_ -> null);
         time.passMs(30_000);
         requireHeld("the void of a spare hold", () -> hasSent("/v1/voids"));
+    }
+
+    /** A payout fails after it was paid. Its ledger shard hears by a callback, and tells the checkout shard of its id. */
+    private void lateFailure() {
+        sell();
+        world.client().await("PUT", "/v1/sellers/a/payouts/p1?wait=5", "{\"currency\": \"USD\", \"amount\": 50}");
+        time.passMs(20_000);
+        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? UNAVAILABLE : null);
+        world.gateway().setWeather(Weather.INSTANT);
+        time.passMs(3000);
+        String payout = world.gateway().operations().getLast().id();
+        long before = historyOf(ShardKinds.CHECKOUT);
+        fillStore();
+        world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + payout + "\"}");
+        requireHeld("a late failure's notice", () -> historyOf(ShardKinds.CHECKOUT) > before);
     }
 
     /** What is stored can be read, and so can a completion that rests only on the ledger's stored entries. */
@@ -223,13 +240,14 @@ public final class GateStories implements Scenario {
         return world.placement().orElseThrow().splits().all().stream().anyMatch(split -> split.stage() == stage);
     }
 
-    private long ledgerHistory() {
-        return ledgers().stream().mapToLong(replica -> replica.history().end()).sum();
+    private long historyOf(String kind) {
+        return leaders(kind).stream()
+                .mapToLong(replica -> replica.history().end())
+                .sum();
     }
 
-    /** The leader of each ledger shard. */
-    private List<Inspection> ledgers() {
-        List<Shard> shards = world.placement().orElseThrow().shards(ShardKinds.LEDGER);
+    private List<Inspection> leaders(String kind) {
+        List<Shard> shards = world.placement().orElseThrow().shards(kind);
         return shards.stream()
                 .flatMap(shard -> world.machines().stream().map(machine -> machine.inspect(shard.id())))
                 .filter(Objects::nonNull)
