@@ -28,7 +28,9 @@ import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.cluster.io.Workers;
 import pay.tessaly.cluster.objects.ArchiveKey;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.replica.LossConsent;
+import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.metrics.Metric;
@@ -120,7 +122,7 @@ public final class NodeCommand implements Callable<Integer> {
         server.meters().reactors().getFirst().watch(new HeapMeters()::addTo);
         watchExpiry(server, httpTls, "clients");
         watchExpiry(server, accepting, "nodes");
-        acceptLossIfNamed(config.node().lossConsent(), host);
+        acceptLossIfNamed(config.node().lossConsent(), host, server.node().view());
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
         HttpServer served = HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
@@ -135,8 +137,13 @@ public final class NodeCommand implements Callable<Integer> {
         return new Running(server, served);
     }
 
-    private void acceptLossIfNamed(LossConsent consent, Host host) {
-        if (consent.redeem(host, options.acceptedLosses)) {
+    private void acceptLossIfNamed(LossConsent consent, Host host, View view) {
+        ArchiveSetting archive = view.hasPlacement() ? ArchiveSetting.of(view.placement()) : null;
+        boolean isNamed = consent.redeem(host, options.acceptedLosses);
+        if (!options.acceptedLosses.isEmpty() && archive != null && archive.stage() == ArchiveSetting.Stage.ON) {
+            LOG.error(
+                    "--accept-data-loss is refused while the archive is on; `tpay restore --take-over` loses nothing");
+        } else if (isNamed) {
             LOG.warn("the loss of data that halted this node's shards is accepted");
         } else if (!options.acceptedLosses.isEmpty()) {
             LOG.warn("--accept-data-loss has no effect, since it lacks a name from this node's last run");

@@ -53,7 +53,7 @@ final class Routes {
         routes.addAll(KeyRoutes.ALL);
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);
-        routes.addAll(RestoreRoutes.ALL);
+        routes.addAll(RestoreRoutes.all(node.archive().stores()));
         routes.addAll(BalanceRoutes.ALL);
         routes.addAll(StatementRoutes.ALL);
         routes.addAll(PendingRoutes.ALL);

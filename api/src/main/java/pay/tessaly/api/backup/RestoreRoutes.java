@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
@@ -23,15 +26,18 @@ import tools.jackson.core.JsonGenerator;
 public final class RestoreRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreRoutes.class);
 
-    public static final List<Route> ALL = List.of(
-            new Route("GET", "/v1/restore", Route.Access.READ, RestoreRoutes::show),
-            new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, RestoreRoutes::promote),
-            new Route("POST", "/v1/restore/book", Route.Access.ADMIN, RestoreRoutes::book),
-            new Route("POST", "/v1/restore/fail", Route.Access.ADMIN, RestoreRoutes::fail),
-            new Route("POST", "/v1/restore/resume", Route.Access.ADMIN, RestoreRoutes::resume),
-            new Route("DELETE", "/v1/restore", Route.Access.ADMIN, RestoreRoutes::finish));
-
     private RestoreRoutes() {}
+
+    public static List<Route> all(Function<String, ObjectStore> archives) {
+        StandbyPromotion standby = new StandbyPromotion(archives);
+        return List.of(
+                new Route("GET", "/v1/restore", Route.Access.READ, RestoreRoutes::show),
+                new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, exchange -> promote(exchange, standby)),
+                new Route("POST", "/v1/restore/book", Route.Access.ADMIN, RestoreRoutes::book),
+                new Route("POST", "/v1/restore/fail", Route.Access.ADMIN, RestoreRoutes::fail),
+                new Route("POST", "/v1/restore/resume", Route.Access.ADMIN, RestoreRoutes::resume),
+                new Route("DELETE", "/v1/restore", Route.Access.ADMIN, RestoreRoutes::finish));
+    }
 
     private static void show(Exchange exchange) {
         requireRestored(exchange);
@@ -66,8 +72,13 @@ public final class RestoreRoutes {
                 }));
     }
 
-    private static void promote(Exchange exchange) {
-        lift(exchange, Intake.CHECKOUTS, () -> exchange.json(200, json -> writeStage(exchange, json)));
+    private static void promote(Exchange exchange, StandbyPromotion standby) {
+        Runnable show = () -> exchange.json(200, json -> writeStage(exchange, json));
+        if (StandbySetting.isOn(exchange.placement())) {
+            standby.promote(exchange, show);
+        } else {
+            lift(exchange, Intake.CHECKOUTS, show);
+        }
     }
 
     private static void book(Exchange exchange) {
@@ -181,6 +192,12 @@ public final class RestoreRoutes {
     }
 
     private static void requireRestored(Exchange exchange) {
+        if (StandbySetting.isOn(exchange.placement())) {
+            throw new Problem(
+                    409,
+                    "not_promoted",
+                    "this cluster was restored from an archive and has nothing to recover; it waits for `tpay promote`");
+        }
         if (stage(exchange) == RecoveryStage.LIVE) {
             throw Problem.notFound("this cluster isn't recovering from a restore");
         }

@@ -5,60 +5,114 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.restore.RestoreException;
 import pay.tessaly.cluster.store.Format;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "restore", description = "Check a backup, and make the data folders of a new cluster from it.")
+@Command(
+        name = "restore",
+        description = "Check an archive or a backup, and make the data folders of a new cluster from it.")
 public final class RestoreCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "BACKUP", description = "A folder from `tpay backup`.")
-    private Path backup;
+    @Parameters(paramLabel = "SOURCE", description = "The address of an archive, or a folder from `tpay backup`.")
+    private String source;
 
     @Option(
             names = "--into",
             required = true,
             paramLabel = "DIR",
-            description = "A new folder. It gets a data folder for each node.")
+            description = "A new folder, or that of the archive's last drill. It gets a data folder for each node.")
     private Path folder;
 
     @Option(
             names = "--node",
             paramLabel = "NAME=HOST:PORT",
-            description = "A node and its advertised address; three or more. Default: the nodes in the backup.")
+            description = "A node and its advertised address; three or more. Default: the old nodes.")
     private Map<String, String> nodes = new LinkedHashMap<>();
+
+    @Option(
+            names = "--take-over",
+            description =
+                    "Stop the archive's cluster for good, even if it still runs, so that the new one can be promoted. Without it the restore is a drill, which only reads the archive.")
+    private boolean takesOver;
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "NAME",
+            description = "Which cluster, if several keep their archives there.")
+    private @Nullable String cluster;
 
     @Override
     public Integer call() throws IOException {
         try {
-            Restore restore = new Restore(backup);
-            Placement placement = restore.into(new NodeFolders(folder, nodes));
-            System.out.printf(
-                    "Restored cluster %s as of %s.%n",
-                    placement.clusterName(),
-                    Instant.ofEpochMilli(restore.manifest().takenAtMs()));
-            placement
-                    .members()
-                    .forEach(node -> System.out.printf(
-                            "  --name %s --data %s --advertise %s%n",
-                            node.name(), folder.resolve(node.name()), node.address()));
+            NodeFolders folders = new NodeFolders(folder, nodes);
+            if (source.matches("[a-z0-9]+:/.*")) {
+                fromArchive(source, folders);
+            } else if (holdsArchives(Path.of(source))) {
+                fromArchive(Path.of(source).toAbsolutePath().normalize().toString(), folders);
+            } else {
+                fromBackup(new Restore(Path.of(source)), folders);
+            }
         } catch (IllegalArgumentException
                 | CorruptException
+                | RestoreException
                 | Format.UnknownVersionException
                 | UncheckedIOException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
+        return 0;
+    }
+
+    private static boolean holdsArchives(Path folder) {
+        String[] inside = folder.toFile().list();
+        return inside != null && !Names.clustersIn(List.of(inside)).isEmpty();
+    }
+
+    private void fromArchive(String url, NodeFolders folders) throws IOException {
+        Placement placement = new RestoreFromArchive(url, cluster, folders).restore(takesOver);
+        System.out.printf(
+                takesOver
+                        ? "Restored cluster %s, with all that it had confirmed.%n"
+                        : "Restored cluster %s for a drill.%n",
+                placement.clusterName());
+        listNodes(placement);
+        System.out.println(takesOver ? """
+                Start each node on its folder, with the old nodes' secrets; don't run init. Then run `tpay promote`.""" : """
+                Nodes that are started on these folders answer reads, call nobody, and can't be promoted.
+                The same command fetches only what is new. Add --take-over to replace the cluster.""");
+    }
+
+    private void fromBackup(Restore restore, NodeFolders folders) throws IOException {
+        if (takesOver || cluster != null) {
+            throw CommandFailure.misuse("--take-over and --cluster are for an archive, and " + source + " is a backup");
+        }
+        Placement placement = restore.into(folders);
+        System.out.printf(
+                "Restored cluster %s as of %s.%n",
+                placement.clusterName(), Instant.ofEpochMilli(restore.manifest().takenAtMs()));
+        listNodes(placement);
         System.out.println("""
                 Start each node on its folder; don't run init. The cluster answers reads, and does nothing else yet.
                 Only TPAY_ADMIN_KEY works at first. Run `tpay keys reinstate` and `tpay webhooks reinstate` for those still good.
                 The gateway's callbacks are refused until `tpay rotate-webhook-secret` gives their present secret.
                 Payout holds are as they were at the backup, so repeat any later one.
                 To make it the live cluster, stop every old node for good, and run `tpay promote`.""");
-        return 0;
+    }
+
+    private void listNodes(Placement placement) {
+        placement
+                .members()
+                .forEach(node -> System.out.printf(
+                        "  --name %s --data %s --advertise %s%n",
+                        node.name(), folder.resolve(node.name()), node.address()));
     }
 }

@@ -33,7 +33,7 @@ final class Halt {
         this.consent = consent;
     }
 
-    void onReport(RestartRule rule, Shard shard) {
+    void onReport(RestartRule rule, Shard shard, boolean hasArchive) {
         if (!rule.isHalted()) {
             reports = 0;
             isTold = false;
@@ -46,6 +46,10 @@ final class Halt {
             isTold = true;
             toldOf = rule.furthest();
             toldDamaged = damaged;
+            if (hasArchive) {
+                adviseRestore(rule, shard);
+                return;
+            }
             Consumer<String> tell =
                     rule.awaitsPause() ? name -> explainWait(shard, name) : name -> advise(shard, damaged, name);
             consent.offer(shard.id(), toldOf, loop.nowMs(), tell);
@@ -54,6 +58,19 @@ final class Halt {
 
     boolean shows(RestartRule rule, Shard shard) {
         return rule.isHalted() && (shard.switchedMove() == null || loop.nowMs() - sinceMs >= HAND_OVER_MS);
+    }
+
+    /** No name is offered. Going on from what is left would fork the archived history, and a restore loses nothing. */
+    private static void adviseRestore(RestartRule rule, Shard shard) {
+        LOG.error(
+                """
+                shard {} is halted: {}. Start any node that is down, or put the newest data folders back. \
+                Failing that, run `tpay restore --take-over` on the archive, which has all that was confirmed. \
+                --accept-data-loss is refused while the archive is on""",
+                shard.id(),
+                rule.isBehindArchive()
+                        ? "the archive has entries that no replica which answers has, so their data folders are old or were emptied"
+                        : "most of its replicas have lost all or part of their data");
     }
 
     private static void explainWait(Shard shard, String name) {

@@ -7,11 +7,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
@@ -31,18 +33,43 @@ import pay.tessaly.cluster.store.ShardLog;
  * <p>There are two ways past a silent peer. The furthest fresh report may say that it is out: see {@link QuorumMark}. Its own log
  * can't excuse a peer, since an old disk may say that one is out which has long returned. Or a leader commits a new entry
  * without either of them, which takes a group of five: see {@link FloorOffers}.
+ *
+ * <p>If most disks are old, none of this can tell. An archive can: unless a peer is known to be up to date, some log must reach the
+ * {@link ArchiveFloor}.
  */
 final class RestartRule {
-    /** @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk */
-    record Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) implements Encodable {
+    /**
+     * @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk
+     * @param vouches whether it has reached its floor since it started. Only told in a cluster with an archive, and so since V0_5
+     */
+    record Report(long nonce, int term, LogPosition last, boolean damaged, boolean vouches, QuorumMark mark)
+            implements Encodable {
+        private static final int VOUCHES = 1;
+
+        Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) {
+            this(nonce, term, last, damaged, false, mark);
+        }
+
+        Report vouching() {
+            return new Report(nonce, term, last, damaged, true, mark);
+        }
+
         @Override
         public void write(Encoder out) {
             last.write(out.number(nonce).number(term));
-            mark.write(out.flag(damaged));
+            mark.write(TaggedFields.writeIfAny(out.flag(damaged))
+                    .flag(VOUCHES, vouches)
+                    .end());
         }
 
         static Report read(Decoder in) {
-            return new Report(in.number(), in.count(), LogPosition.read(in), in.flag(), QuorumMark.read(in));
+            return new Report(
+                    in.number(),
+                    in.count(),
+                    LogPosition.read(in),
+                    in.flag(),
+                    TaggedFields.readIfAny(in, VOUCHES).flag(VOUCHES),
+                    QuorumMark.read(in));
         }
     }
 
@@ -65,6 +92,8 @@ final class RestartRule {
     private boolean isInheritanceDurable;
     private @Nullable LogPosition acceptedBeyond;
     private BooleanSupplier pause = () -> true;
+    private Supplier<@Nullable LogPosition> archiveEnd = () -> LogPosition.EMPTY;
+    private boolean isBehindArchive;
     private boolean hasPaused;
     private boolean awaitsPause;
     private final Set<Integer> abandoned = new TreeSet<>();
@@ -105,6 +134,16 @@ final class RestartRule {
     /** @param isInForce asked only when an accepted loss is all that lets this replica start, until it says yes */
     void pauseFirst(BooleanSupplier isInForce) {
         pause = isInForce;
+    }
+
+    /** @param end where the shard's log ends in the archive, or null while that isn't known */
+    void checkAgainst(Supplier<@Nullable LogPosition> end) {
+        archiveEnd = end;
+    }
+
+    /** Whether it is halted since no log that it knows of has all that the archive has. */
+    boolean isBehindArchive() {
+        return halted && isBehindArchive;
     }
 
     /** Whether its loss is accepted, and it is halted only until new work is paused. */
@@ -166,6 +205,12 @@ final class RestartRule {
         if (!hasEnoughReports() || mustWaitForOthersToBeIn()) {
             return;
         }
+        LogPosition archived =
+                reports.values().stream().anyMatch(Report::vouches) ? LogPosition.EMPTY : archiveEnd.get();
+        if (archived == null) {
+            return;
+        }
+        isBehindArchive = furthest().isBefore(archived);
         damaged = IntStream.range(0, replicas)
                 .filter(this::countsAsDamaged)
                 .boxed()
@@ -174,7 +219,7 @@ final class RestartRule {
         boolean isLost = mayHaveLostData && damaged.size() > Shard.minorityOf(replicas);
         hasPaused = hasPaused || (isLost && isAccepted && pause.getAsBoolean());
         awaitsPause = isLost && isAccepted && !hasPaused;
-        boolean unsure = isLost && (!isAccepted || awaitsPause);
+        boolean unsure = isBehindArchive || (isLost && (!isAccepted || awaitsPause));
         LogPosition furthest = furthestReported();
         if (floor == null) {
             halted = unsure;

@@ -49,12 +49,14 @@ final class Voter implements Consensus.Owner {
     private final QuorumKeeper quorum;
     private final Abandonment abandonment;
     private final FloorOffers offers;
+    private final ArchiveFloor archive;
     private final Halt halt;
     private final ForkWatch forks;
     private long firstReportMs = Long.MAX_VALUE;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
     private @Nullable ProposalBatcher batcher;
+    private boolean isRetired;
     private long ledMs;
     private long excludedUntilMs;
     private long mayStopUntilMs;
@@ -71,7 +73,10 @@ final class Voter implements Consensus.Owner {
         halt = new Halt(reactor.loop(), shared.lossConsent());
         rule = new RestartRule(
                 log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId), shard.replicas());
-        rule.acceptLossBeyond(shared.lossConsent().take(shardId));
+        archive = new ArchiveFloor(
+                shared.archiver(), reactor.loop(), shardId, () -> !isRetired && !rule.hasReachedFloor());
+        rule.checkAgainst(archive::end);
+        rule.acceptLossBeyond(archive.applies() ? null : shared.lossConsent().take(shardId));
         // The directory saves the pause, so it can only ask for one.
         rule.pauseFirst(
                 () -> shared.lossConsent().requirePause(reactor.loop().nowMs()) || shardId == Shard.DIRECTORY_ID);
@@ -115,6 +120,7 @@ final class Voter implements Consensus.Owner {
     /** Gives up the assignment for good. One that may lack what it once acknowledged leaves no handoff state. */
     @Nullable
     HandoffState retire() {
+        isRetired = true;
         pause();
         return rule.hasReachedFloor() ? HandoffState.of(replicaId, epoch, shard().replicas(), log) : null;
     }
@@ -299,7 +305,10 @@ final class Voter implements Consensus.Owner {
     }
 
     private void report(int asker, int via, long nonce) {
-        rule.whenReportable(() -> probes.answer(asker, via, rule.report(nonce, isLeader())));
+        rule.whenReportable(() -> {
+            RestartRule.Report report = rule.report(nonce, isLeader());
+            probes.answer(asker, via, rule.hasReachedFloor() && archive.applies() ? report.vouching() : report);
+        });
     }
 
     private void onReport(int from, RestartRule.Report report) {
@@ -316,7 +325,7 @@ final class Voter implements Consensus.Owner {
         rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
         Placement placement = reactor.view().placement();
         rule.onReport(from, report, placement.isFounded() && !placement.splits().isNew(shardId));
-        halt.onReport(rule, shard());
+        halt.onReport(rule, shard(), archive.applies());
         startIfAllowed();
     }
 

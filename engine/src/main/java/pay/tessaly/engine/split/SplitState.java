@@ -145,7 +145,7 @@ public final class SplitState implements Part {
         return ownership;
     }
 
-    long copiedUpTo() {
+    public long copiedUpTo() {
         return copiedUpTo;
     }
 

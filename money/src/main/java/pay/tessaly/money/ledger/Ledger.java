@@ -96,6 +96,11 @@ public final class Ledger implements SagaStateMachine, Part {
         };
     }
 
+    /** The number of the last entry that it has from the checkout shard with this index. */
+    public long postedUpTo(int source) {
+        return postedUpTo.getOrDefault(source, 0L);
+    }
+
     /** Entries arrive at least once. The mark moves in the same commit as their postings, which makes that once. */
     private Reply post(LedgerCommand.Post post, long nowMs) {
         // What a source knows to be posted is past the mark only if a loss of data was accepted.

@@ -22,6 +22,7 @@ public final class Faults implements Scenario {
     private final Damage damage;
     private final Climate climate;
     private final Set<Runnable> cures = new LinkedHashSet<>();
+    private boolean hasEnded;
 
     public Faults(World world) {
         this(world, List.of(Fault.values()));
@@ -41,7 +42,9 @@ public final class Faults implements Scenario {
         }
         long longestMs = time.chance(0.2) ? world.shape().faultyMs() : 4000;
         time.repeat(
-                time.between(300, 3000), world::isFaulty, () -> strike(time.any(kinds), time.between(100, longestMs)));
+                time.between(300, 3000),
+                () -> world.isFaulty() && !hasEnded,
+                () -> strike(time.any(kinds), time.between(100, longestMs)));
     }
 
     private void strike(Fault fault, long durationMs) {
@@ -151,6 +154,12 @@ public final class Faults implements Scenario {
             first.run();
             second.run();
         };
+    }
+
+    /** Heals ahead of the other scenarios. */
+    public void end() {
+        hasEnded = true;
+        heal();
     }
 
     @Override

@@ -3,8 +3,10 @@ package pay.tessaly.simulation.payments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.simulation.check.BooksBalance;
 import pay.tessaly.simulation.check.LedgerMatchesOutcomes;
 import pay.tessaly.simulation.check.MoneyMovesOnce;
@@ -48,6 +50,7 @@ public final class Payments implements Scenario {
     private final List<Reply> trialBalances = new ArrayList<>();
     private List<JsonNode> journal = List.of();
     private List<JsonNode> followedJournal = List.of();
+    private BiPredicate<OperationRecord, List<OperationRecord>> excused = (_, _) -> false;
     private boolean lookedForStragglers;
 
     public Payments(World world, long meanGapMs) {
@@ -68,6 +71,12 @@ public final class Payments implements Scenario {
                 () -> read(account(time.any(ACCOUNTS), time.any(Shoppers.CURRENCIES)), balanceReads));
         time.repeat(2000, world::isFaulty, () -> read("/v1/trial-balance", trialBalances));
         time.repeat(1000, world::isFaulty, follower::readOn);
+    }
+
+    /** @param operations picks, from all of the gateway's, those that the checks leave out */
+    public Payments excusing(BiPredicate<OperationRecord, List<OperationRecord>> operations) {
+        excused = operations;
+        return this;
     }
 
     private static String account(String name, String currency) {
@@ -119,6 +128,7 @@ public final class Payments implements Scenario {
 
     @Override
     public void audit() {
+        List<OperationRecord> operations = world.gateway().operations();
         Evidence evidence = new Evidence(
                 shoppers.resources(),
                 balanceReads,
@@ -126,7 +136,9 @@ public final class Payments implements Scenario {
                 trialBalances,
                 journal,
                 followedJournal,
-                world.gateway().operations(),
+                operations.stream()
+                        .filter(each -> !excused.test(each, operations))
+                        .toList(),
                 failedLate);
         CHECKS.forEach(check -> check.accept(evidence));
         evidence.resources()

@@ -52,6 +52,7 @@ public final class Machine {
     private long wallErrorMs;
     private boolean acceptDataLoss;
     private boolean retired;
+    private boolean destroyed;
     private NodeProcess.@Nullable Strand logWriter;
     private long logDelayUs;
     private ToLongFunction<Message> messageCostUs = _ -> 0;
@@ -70,6 +71,10 @@ public final class Machine {
 
     public String name() {
         return member.name();
+    }
+
+    public Member member() {
+        return member;
     }
 
     String address() {
@@ -115,7 +120,7 @@ public final class Machine {
 
     /** Does nothing if it is up or retired. */
     public void start() {
-        if (isUp() || retired) {
+        if (isUp() || retired || destroyed) {
             return;
         }
         time.trace(() -> name() + " starts");
@@ -208,6 +213,17 @@ public final class Machine {
     public void retire() {
         retired = true;
         kill();
+    }
+
+    /** Nobody calls it any more, or starts it, but its process runs on. */
+    public void abandon() {
+        retired = true;
+    }
+
+    /** It is lost with its disk, and never starts again. Clients go on calling it. */
+    public void destroy() {
+        destroyed = true;
+        wipe();
     }
 
     public boolean isRetired() {

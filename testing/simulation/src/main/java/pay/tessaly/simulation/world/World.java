@@ -159,7 +159,7 @@ public final class World {
 
     /** The newest that a running node follows, if any does. */
     public Optional<Placement> placement() {
-        return machines.stream()
+        return machines().stream()
                 .filter(machine -> machine.isUp() && machine.node().view().hasPlacement())
                 .map(machine -> machine.node().view().placement())
                 .max(Comparator.comparingLong(Placement::version));

@@ -76,7 +76,7 @@ class UntracedTest {
                 .isEqualTo(twin.world.gateway().operations());
     }
 
-    private static Reply cancelWhileTheGatewayTakesNoWrites(Shop shop, long afterMs) {
+    static Reply cancelWhileTheGatewayTakesNoWrites(Shop shop, long afterMs) {
         shop.backUp();
         shop.world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 1500, \"p99\": 1500}}"));
         shop.order("c", "", "a");

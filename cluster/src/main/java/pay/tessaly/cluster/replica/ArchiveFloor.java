@@ -1,0 +1,166 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.archive.layout.Base;
+import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.archive.layout.StoredPlacement;
+import pay.tessaly.cluster.archive.upload.Archiver;
+import pay.tessaly.cluster.archive.upload.StoreCalls;
+import pay.tessaly.cluster.archive.upload.Uplink;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.store.LogPosition;
+
+/**
+ * Finds out for the {@link RestartRule} where a shard's log ends in the archive. Only committed entries are uploaded, and the
+ * store doesn't go back with the disks. So if no replica's log gets that far, they are all old.
+ */
+final class ArchiveFloor {
+    /**
+     * The directory then starts without an answer, or a lost store could never be replaced once all nodes had restarted. The other
+     * shards wait, since they can confirm nothing meanwhile.
+     */
+    private static final long DIRECTORY_PATIENCE_MS = 10_000;
+
+    private final Archiver archiver;
+    private final Loop loop;
+    private final int shard;
+    private final BooleanSupplier isWanted;
+    private @Nullable Uplink asked;
+    private long askedMs;
+    private @Nullable LogPosition end;
+
+    ArchiveFloor(Archiver archiver, Loop loop, int shard, BooleanSupplier isWanted) {
+        this.archiver = archiver;
+        this.loop = loop;
+        this.shard = shard;
+        this.isWanted = isWanted;
+    }
+
+    /** Whether the cluster has an archive that can be restored. */
+    boolean applies() {
+        Uplink uplink = archiver.uplink(loop);
+        return uplink != null && uplink.setting().stage() == ArchiveSetting.Stage.ON;
+    }
+
+    /** Null until the store has answered. The first call asks it. */
+    @Nullable
+    LogPosition end() {
+        Uplink uplink = archiver.uplink(loop);
+        if (uplink == null || !applies()) {
+            return LogPosition.EMPTY;
+        }
+        if (uplink != asked) {
+            asked = uplink;
+            askedMs = loop.nowMs();
+            new Search(uplink.calls(loop, isWanted), uplink.epoch()).start();
+        }
+        boolean givesUp = shard == Shard.DIRECTORY_ID && loop.nowMs() - askedMs > DIRECTORY_PATIENCE_MS;
+        return end == null && givesUp ? LogPosition.EMPTY : end;
+    }
+
+    private final class Search {
+        private final StoreCalls calls;
+        private final Names.Epoch epoch;
+
+        Search(StoreCalls calls, Names.Epoch epoch) {
+            this.calls = calls;
+            this.epoch = epoch;
+        }
+
+        void start() {
+            if (shard == Shard.DIRECTORY_ID) {
+                lastIn(
+                        epoch.placements(),
+                        version -> read(
+                                epoch.placement(version),
+                                in -> end = StoredPlacement.read(in).applied()),
+                        () -> end = LogPosition.EMPTY);
+                return;
+            }
+            calls.list(epoch.bases(shard), listing -> {
+                List<Base.Name> bases = Base.Name.allIn(listing, shard);
+                if (bases.isEmpty()) {
+                    end = LogPosition.EMPTY;
+                } else {
+                    Base.Name newest = bases.getLast();
+                    calls.list(epoch.pages(newest.log().run()), pages -> searchPages(newest, Names.numbersIn(pages)));
+                }
+            });
+        }
+
+        /** A folder's last page may be made, and have no object yet. */
+        private void searchPages(Base.Name base, List<Long> pages) {
+            if (pages.isEmpty()) {
+                finish(base, LogPosition.EMPTY);
+                return;
+            }
+            long run = base.log().run();
+            lastIn(
+                    epoch.page(run, pages.getLast()),
+                    last -> read(
+                            new LogObject.Name(run, last).in(epoch), in -> takeLast(base, last, LogObject.read(in))),
+                    () -> searchPages(base, pages.subList(0, pages.size() - 1)));
+        }
+
+        /** It says what counted when it was made. More may have since, from the objects that were then under way. */
+        private void takeLast(Base.Name base, long number, LogObject last) {
+            LogPosition counted = last.counted().stream()
+                    .filter(each -> each.shard() == shard)
+                    .map(LogObject.Counted::entry)
+                    .reduce(furthestIn(last, LogPosition.EMPTY), LogPosition::max);
+            readOn(base, new LogObject.Name(base.log().run(), last.stored()), number, counted);
+        }
+
+        private void readOn(Base.Name base, LogObject.Name name, long last, LogPosition found) {
+            if (name.number() >= last) {
+                finish(base, found);
+                return;
+            }
+            calls.get(name.in(epoch), object -> {
+                LogPosition further = object.map(bytes -> furthestIn(LogObject.read(new Decoder(bytes)), found))
+                        .orElse(found);
+                readOn(base, name.next(), last, further);
+            });
+        }
+
+        private LogPosition furthestIn(LogObject object, LogPosition least) {
+            return object.entries().stream()
+                    .filter(entry -> entry.shard() == shard)
+                    .map(entry -> entry.item().position())
+                    .reduce(least, LogPosition::max);
+        }
+
+        /** A base is large, so it is fetched only if the log has nothing later. */
+        private void finish(Base.Name base, LogPosition inLog) {
+            if (inLog.index() >= base.entry()) {
+                end = inLog;
+            } else {
+                read(base.in(epoch), in -> end = Base.read(in).applied());
+            }
+        }
+
+        private void lastIn(String folder, LongConsumer then, Runnable ifNone) {
+            calls.list(folder, listing -> {
+                List<Long> numbers = Names.numbersIn(listing);
+                if (numbers.isEmpty()) {
+                    ifNone.run();
+                } else {
+                    then.accept(numbers.getLast());
+                }
+            });
+        }
+
+        /** If it was deleted since it was listed, the next call starts again. */
+        private void read(String name, Consumer<Decoder> then) {
+            calls.get(name, found -> found.map(Decoder::new).ifPresentOrElse(then, () -> asked = null));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.script.OldDisks;
+import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
+import pay.tessaly.simulation.world.World;
+
+/** Replicas that start check their disks against the archive. */
+class ArchiveFloorTest {
+    private final Shop shop = new Shop(3, 1, 1);
+    private final World world = shop.world;
+
+    @BeforeEach
+    void turnTheArchiveOn() {
+        Enabling.atOnce(world);
+    }
+
+    @Test
+    void twoOldDisksLoseNothingWhileTheThirdNodeIsSilent() {
+        String saved = new OldDisks(world).goBackUnseen();
+
+        assertThat(world.client().await("GET", saved, "").status()).isEqualTo(200);
+    }
+
+    /** No leader has changed, so the copies are newer than every base. */
+    @Test
+    void disksThatAllLackOneSaleHaltAndARestoreHasIt() {
+        shop.sell("c", "a");
+        List<MemoryDisk> copies =
+                world.machines().stream().map(each -> each.disk().copy()).toList();
+        shop.sell("d", "a");
+        for (int each = 0; each < copies.size(); each++) {
+            world.machines().get(each).replaceDisk(copies.get(each));
+        }
+        world.machines().forEach(Machine::start);
+
+        assertHaltedInSpiteOfConsent();
+        new ArchiveOperator(world).loseAllAndRestore();
+        assertThat(shop.payable("a")).isEqualTo(2000);
+    }
+
+    @Test
+    void aLossOfTwoDisksCannotBeAccepted() {
+        shop.sell("c", "a");
+        world.machines().subList(0, 2).forEach(Machine::wipe);
+        world.machines().getLast().kill();
+        world.machines().forEach(Machine::start);
+
+        assertHaltedInSpiteOfConsent();
+    }
+
+    private void assertHaltedInSpiteOfConsent() {
+        world.time().passMs(10_000);
+        for (Machine machine : world.machines()) {
+            machine.acceptDataLoss(true);
+            machine.kill();
+            machine.start();
+        }
+        world.time().passMs(30_000);
+        assertThat(world.machines())
+                .map(machine -> machine.node().view().replicas().get(1))
+                .map(ReplicaStatus::state)
+                .containsOnly(ReplicaStatus.State.HALTED);
+    }
+
+    @Test
+    void aReplicaThatStartsBesideRunningOnesNeedsNoStore() {
+        Machine restarted = world.machines().getFirst();
+        world.store().cutOff(_ -> true);
+        restarted.kill();
+        restarted.start();
+        world.time().passMs(5000);
+
+        assertThat(restarted.node().view().replicas().values())
+                .map(ReplicaStatus::state)
+                .containsExactly(ReplicaStatus.State.CURRENT, ReplicaStatus.State.CURRENT, ReplicaStatus.State.CURRENT);
+    }
+
+    @Test
+    void afterABlackoutOnlyTheDirectoryStartsWithoutTheStore() {
+        shop.sell("c", "a");
+        Runnable reconnect = world.store().cutOff(_ -> true);
+        world.machines().forEach(Machine::cutPower);
+        world.machines().forEach(Machine::start);
+        world.time().passMs(20_000);
+
+        assertThat(world.machines()).anyMatch(machine -> machine.leads(Shard.DIRECTORY_ID));
+        assertThat(world.machines()).noneMatch(machine -> machine.leads(1));
+        reconnect.run();
+        shop.sell("d", "a");
+    }
+}
