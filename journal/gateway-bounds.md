@@ -79,4 +79,4 @@ The one run of `faults.json` at 500 since then **failed**: 1,715 of 76,718 payme
 and since then a proof survives a crash and a whole reversal has the short wait.
 
 **What is left.** Since then the feed is [a second witness](bugs/new-leader-trusts-lagging-search.md), and [every doubled hold is watched](bugs/second-holds-stay-on-cards.md).
-[Two broken bounds at once](bugs/two-broken-bounds-pay-twice.md) can still move money twice, which the feed turns into a break.
+[Two broken bounds at once](bugs/two-broken-bounds-pay-twice.md) can still move money twice, which the feed turns into a break. An adapter that [closes keys](closed-keys.md) needs none of these rules.

@@ -12,10 +12,24 @@ or after an hour. A spare capture is looked for like any other in doubt. Its ref
 
 A callback for a hold that the checkout doesn't use was dropped once the watch had ended. It now starts the watch again, unless the shard is still being restored.
 
-**What has no fix.** A hold that the gateway makes after the watch has ended, and whose callback is lost. It has no row in the feed, its id is unknown, and the protocol can't list holds. So only a search for its reference can show it.
-Take any rule that stops searching for a checkout at some time: a hold that is made just afterwards leaves every answer as it was. A rule that never stops must keep every such checkout in memory, and its searches either grow without bound or come ever further apart, until a hold lapses between two.
-So a longer watch moves the limit and doesn't remove it. At 15 minutes it is 30 times the gateway's promise; it is 3 minutes if the key was only sent twice. The hold is never captured, and lapses.
+**A hold after the watch.** One that the gateway makes later, and whose callback is lost, has no row and no known id, so only a search for its reference can show it.
+We first argued that this has no fix: any rule stops searching at some time, and one that never stops must keep every such checkout in memory. Both halves were wrong in practice. Holds lapse, so the search need only go on for about as long. And parked holds had
+already shown how to wait for days with no memory.
 
-**Cost.** After an outage, one search for each authorization that was sent twice, and its id in the shard's state until then.
+So the first watch is followed by `LaterSearches`, a part of the shard's state. Each pause is as long as all the time before it: 30 minutes, 1 hour, and so on to 10.7 days, which is ten searches. A hold that comes at time T is voided by about 2T.
+Between two searches a checkout is one record in the history, with an entry in a `DeadlineIndex`. The record stays until its search is answered, so a crash repeats a search and never skips one, and a split's child gets it with the other records.
 
-**Test.** `SpareHoldsTest`. `aCallbackForAHoldThatComesAfterTheWatchHasItVoided` has the callback, and `aHoldThatComesAfterTheWatchIsVoided`, without one, is expected to fail. Builds run 64 seeds of `broken-bounds`, and 500 have passed. The refund's later keys have no test of their own.
+| Considered | Verdict |
+| --- | --- |
+| A longer first watch | It keeps every id in memory and in each image, and a new leader starts its time anew, so a watch of days would never end |
+| Park the checkout itself, as a hold is | A final checkout would become open again for lists, events and counts |
+| Count the pauses from the order's time | After an outage of days, the second search would come days later |
+| Forget which holds were voided | A search shows a voided hold like any other, so each of the ten would void it again. The record names up to eight |
+
+A shard that changed hands every two minutes never made the search that is due after three. The checkout's own time now brings that search forward. At a gateway that [closes keys](../closed-keys.md), closing the authorization's keys ends the watch at once.
+
+**What is left.** A hold that a gateway makes over ten days late. It is never captured, and lapses.
+
+**Cost.** For each authorization that may have run twice: its id in the shard's state during the first watch, and then ten searches, eleven small records, and one commit for each. At most 1,000 are due in memory at once.
+
+**Test.** `SpareHoldsTest` and `LaterSearchesTest`. The suite `late-holds` has holds that come after 20 and 40 minutes, with a split and a crash of every node, and three planted bugs. The refund's later keys have no test of their own.

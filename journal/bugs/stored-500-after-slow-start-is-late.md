@@ -1,6 +1,6 @@
 # stored-500-after-slow-start-is-late
 
-**Found by** a model's reading of this project's manual and journal. It is **open**, and has no fix that keeps the margin against paying twice.
+**Found by** a model's reading of this project's manual and journal. It is **fixed for an adapter that [closes keys](../closed-keys.md)**. For others it is **open**, and has no fix that keeps the margin against paying twice.
 
 **How it shows.** A payout or refund meets the gateway's stored 500, and every node crashes before it hears that. The nodes take about 29 s to serve again. It is final about 66 s after the restart. Money moves once.
 
@@ -16,7 +16,7 @@ That operation has no row, and no read shows it before S + 30 s. Money is to mov
 | Don't outwait the copy that got the 500 | Saves 4 s of 6, and gives up the margin for a held-up copy whose key is dropped |
 | Send nothing, and take a new key 34 s after the crash | A request that is held up for over 30 s would pay twice |
 | Count from a saved time, such as when the call opened | That bounds only the copies from before the crash. The new leader's own may be the one that ran |
-| Have the 500 name its key and its age | It would tell the two runs apart, and end this for adapters that did so. None does, and it changes the protocol, so it wasn't built |
+| Have the 500 name its key and its age | It would tell the two runs apart, and end this for adapters that did so. Closing the key changes the protocol as much, and needs no wait at all, so that was built in its place |
 | Ask whether the key is used, by sending a bad body | An unused key rejects that too |
 
-**Test.** `GivenUpCallsTest.aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime` is expected to fail.
+**Test.** `GivenUpCallsTest.aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime` is expected to fail. The test of that name in `ClosedKeysTest` passes, 10 s after the nodes start.

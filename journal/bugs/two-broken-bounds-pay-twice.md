@@ -6,10 +6,12 @@
 
 **Cause.** A replay trusted any empty search, and the margin of a saved proof rests on the time of day.
 
-**Fix.** **Partly fixed.** Both go through [the second witness](new-leader-trusts-lagging-search.md). A refund or payout is replayed only within 10 s of a moment at which the feed lacked it, and only once the search shows the leader's canaries.
+**Fix.** **Fixed for an adapter that [closes keys](../closed-keys.md), and partly for others.** With that call, no key that may have run is sent again, and no search is proof.
+
+For other adapters, both go through [the second witness](new-leader-trusts-lagging-search.md). A refund or payout is replayed only within 10 s of a moment at which the feed lacked it, and only once the search shows the leader's canaries.
 So whatever has succeeded is found, however far the search lags and wherever the clocks are, as long as keys last 20 s.
 
-**What has no fix.** Take two gateways that are otherwise healthy. At A, a refund's request is lost. At B it makes an operation that stays pending, the answer is lost, the key is dropped, and the search lags for that reference.
+**What has no fix without that call.** Take two gateways that are otherwise healthy. At A, a refund's request is lost. At B it makes an operation that stays pending, the answer is lost, the key is dropped, and the search lags for that reference.
 A pending operation has no row, the node never heard its id, and only a capture is listed under its parent. So B answers every read as A does, for as long as its search lags, and a node does the same at both.
 At A the payment must end, so at some time T the node sends it again, or fails it. At a B that lags past T, the first makes a second operation, and the second reports a failure for money that moves. The same holds for a new key after a stored 500.
 
@@ -18,8 +20,9 @@ At A the payment must end, so at some time T the node sends it again, or fails i
 | Wait longer before a replay | It moves T. For both margins to hold at once, a replay would wait until 30 s after the last copy. One that then meets a stored 500 needs 34 s more, so a gateway that keeps its word would miss the minute |
 | Make a harmless operation, and wait until the search shows it | It catches a search that lags evenly, at a gateway that is idle. It doesn't catch B, and it puts operations on the account that nobody asked for. Not built |
 
-The second operation shows as a break. A gateway that can do this should be declared with the true lifetime of its keys, and with `promises_bounds` false, which rules the new key out.
+The second operation shows as a break. It is [an assumption](../../docs/guarantees.md#what-they-assume) about the gateway, which `check-gateway` reports as `limited`. A gateway that can do this should be declared with the true lifetime of its keys, and with `promises_bounds` false, which rules the new key out.
 
 **Cost.** That of the second witness.
 
 **Test.** `AbsenceTest.aKeyThatMayBeDroppedIsNotReplayedOnALaggingSearch`. `aPendingOperationIsNotMadeAgainWhileTheSearchLagsAndKeysAreDropped` shows the rest, and is expected to fail.
+`ClosedKeysTest.aPendingOperationIsNotMadeAgain` is the same story with the call, and the suite `closing-broken-bounds` requires that money moves once under every breach.

@@ -9,6 +9,7 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +30,7 @@ import pay.tessaly.http.Protocol;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import picocli.CommandLine;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The checks, on an adapter that passes calls on to the simulator and gets one thing wrong. */
 class CarelessAdapterTest {
@@ -164,6 +166,71 @@ class CarelessAdapterTest {
                 answer -> isRead.get() && answer.contains("\"type\":\"" + type + '"') ? "{}" : answer);
 
         assertThatThrownBy(new ProtocolChecks(adapter, sandbox)::lengths).isInstanceOf(Breach.class);
+    }
+
+    private Finding checkClosing(UnaryOperator<Request> inward, UnaryOperator<String> outward) {
+        Adapter plain = adapter(inward, outward);
+        GatewayProfile closing = plain.profile().with(Set.of(GatewayProfile.Feature.CLOSES_KEYS));
+        return new ClosingCheck(new Adapter(plain.endpoint(), plain.key(), closing, plain.timeoutMs()), sandbox, 10)
+                .run();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/authorizations", "/v1/captures", "/v1/voids", "/v1/refunds", "/v1/payouts"})
+    void aClosedKeyMustBeBarredForEveryCall(String path) {
+        UnaryOperator<Request> barsAnotherKey = request -> request.target().equals(path)
+                ? withKey(
+                        request,
+                        String.valueOf(request.headers().get("idempotency-key")).replace("check", "other"))
+                : request;
+
+        assertThatThrownBy(() -> checkClosing(barsAnotherKey, answer -> answer))
+                .hasMessageFindingMatch("must get internal_error|beside its key's closing");
+    }
+
+    @Test
+    void aClosingMustShowTheOperationAndNameItsKey() {
+        assertThat(checkClosing(request -> request, answer -> answer).verdict()).isEqualTo(Finding.Verdict.PASSED);
+        assertThatThrownBy(() -> checkClosing(
+                        request -> request,
+                        answer -> answer.replaceAll("(\"closed\":[^,]+),.*", "$1,\"operations\":[]}")))
+                .hasMessageContaining("didn't show");
+        assertThatThrownBy(() -> checkClosing(request -> request, answer -> answer.replace("\"closed\"", "\"key\"")))
+                .hasMessageContaining("`closed`");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            , "passed_at": "2020-01-07T09:30:00+01:00" | PASSED
+            , "other": 1                               | LIMITED
+            , "passed_at": 1578385800                  | RFC 3339
+            , "passed_at": "2920-01-07T09:30:00Z"      | in the future
+            """)
+    void aPassMustBeDatedByARightClock(String field, String expected) {
+        byte[] passed = ("{\"type\": \"authorization\", \"status\": \"succeeded\"" + field + '}').getBytes(UTF_8);
+        var adapter = new Adapter(
+                (_, _, then) -> then.accept(new Response(200, Headers.JSON, passed)),
+                "key",
+                GatewayProfile.STANDARD,
+                1);
+        String said;
+        try {
+            said = new PassCheck(adapter, "au_1").run().toString();
+        } catch (Breach breach) {
+            said = breach.getMessage();
+        }
+
+        assertThat(said).contains(expected);
+    }
+
+    @Test
+    void anIdMayHave255CharactersAndNoMore() {
+        Order order = sandbox.authorization();
+        ObjectNode made =
+                (ObjectNode) adapter(request -> request, answer -> answer).make(order);
+
+        assertThat(order.own(made.put("id", "x".repeat(255)))).isEqualTo(made);
+        assertThatThrownBy(() -> order.own(made.put("id", "x".repeat(256)))).hasMessageContaining("256 characters");
     }
 
     @ParameterizedTest
