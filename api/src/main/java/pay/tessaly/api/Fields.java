@@ -48,6 +48,13 @@ public final class Fields {
         return new Fields(tree, "", known);
     }
 
+    /** No body counts as an empty object. */
+    public static Fields parseIfAny(Exchange exchange, Set<String> known) {
+        return exchange.request().body().length == 0
+                ? new Fields(Json.MAPPER.createObjectNode(), "", known)
+                : exchange.body(known);
+    }
+
     public boolean has(String name) {
         return object.has(name);
     }

@@ -98,6 +98,19 @@ class OpenApiIT {
     }
 
     @Test
+    void theHeadersAndEventsThatTheTextNamesAreDeclared() {
+        assertThat(document.path("paths")
+                        .path("/v1/webhooks/{id}")
+                        .at("/put/parameters")
+                        .valueStream()
+                        .map(each -> resolve(each).path("name").asString()))
+                .contains("Tpay-Request-Id");
+        JsonNode sent = document.at("/webhooks/event/post/requestBody");
+        String event = "{\"id\": \"e\", \"type\": \"funds.released\", \"data\": {}}";
+        assertThat(faults(sent, "application/json", event).toString()).contains("seller");
+    }
+
+    @Test
     void everyRouteIsDescribedAndNothingElse() {
         List<String> routes = new ArrayList<>();
         document.path("paths")
@@ -162,6 +175,16 @@ class OpenApiIT {
             softly.assertThat(faults(operation.path("requestBody"), "application/json", body))
                     .as("the body of %s", line)
                     .isEmpty();
+            if (parts[0].startsWith("2")
+                    && operation.at("/requestBody/required").asBoolean()) {
+                softly.assertThat(node.send(method, parts[2], "").status())
+                        .as("%s with no body", line)
+                        .isIn(400, 422);
+            }
+        } else if (parts[0].startsWith("2")) {
+            softly.assertThat(operation.at("/requestBody/required").asBoolean(false))
+                    .as("whether %s needs a body", line)
+                    .isFalse();
         }
 
         Answer answer = node.send(method, parts[2], body);

@@ -36,6 +36,8 @@ public final class OpenApi {
             "events",
             "operations",
             "console");
+    static final String SCHEMAS = "#/components/schemas/";
+
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
     private static final YAMLMapper YAML = YAMLMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -54,6 +56,7 @@ public final class OpenApi {
             CALLS.setAll(file.path("calls").asObject());
             FRAME.withObject("/components/schemas").setAll(file.path("schemas").asObject());
         }
+        ListedValues.addTo(FRAME.withObject("/components/schemas"));
     }
 
     private OpenApi() {}
@@ -117,7 +120,7 @@ public final class OpenApi {
         }
         for (JsonNode reference : document.findParents("$ref")) {
             String name = reference.path("$ref").asString();
-            reference.asObject().put("$ref", name.startsWith("#") ? name : "#/components/schemas/" + name);
+            reference.asObject().put("$ref", name.startsWith("#") ? name : SCHEMAS + name);
         }
         return document;
     }
@@ -131,8 +134,14 @@ public final class OpenApi {
         });
         call.path("query")
                 .forEach(name -> parameters.addObject().put("$ref", "#/components/parameters/" + name.asString()));
+        if (route.access() == Route.Access.ADMIN && !route.method().equals("GET")) {
+            parameters.addObject().put("$ref", "#/components/parameters/requestId");
+        }
         if (call.has("body")) {
-            content(call.putObject("requestBody").put("required", true), call.path("body"));
+            content(
+                    call.putObject("requestBody")
+                            .put("required", !call.path("bodiless").asBoolean(false)),
+                    call.path("body"));
         }
         ObjectNode responses = call.putObject("responses");
         call.path("answers")
@@ -149,7 +158,7 @@ public final class OpenApi {
                     .collect(Collectors.joining(", "));
             call.put("description", (call.path("description").asString("") + " Scopes: " + scopes + ".").strip());
         }
-        return call.remove(List.of("path", "query", "body", "answers"));
+        return call.remove(List.of("path", "query", "body", "bodiless", "answers"));
     }
 
     /** @param types a schema's name or a media type, or a list of them */
@@ -159,6 +168,9 @@ public final class OpenApi {
             ObjectNode content = message.withObjectProperty("content");
             if (type.contains("/")) {
                 content.putObject(type);
+                if (type.equals("text/csv")) {
+                    message.withObject("/headers/Next-Cursor").put("$ref", "#/components/headers/NextCursor");
+                }
             } else {
                 content.putObject("application/json").set("schema", named(type));
             }

@@ -53,7 +53,7 @@ public final class FullRefundCall {
         if (id.length() > FullRefund.MAX_ID_CHARS) {
             throw Problem.invalid("id", "must be at most " + FullRefund.MAX_ID_CHARS + " characters");
         }
-        Fields body = exchange.body(Set.of("seller", "refund_reason", "metadata"));
+        Fields body = Fields.parseIfAny(exchange, Set.of("seller", "refund_reason", "metadata"));
         String seller = body.has("seller") ? body.id("seller") : "";
         RefundNote note = Notes.ofRefund(exchange, body);
         new RulesForNew(exchange, shard(), new Query.Find(FullRefund.key(checkout, id), Query.Until.NOW, 0))

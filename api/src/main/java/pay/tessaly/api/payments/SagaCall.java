@@ -33,7 +33,7 @@ final class SagaCall<S extends Saga> {
     static final long NO_WAIT = Long.MIN_VALUE;
 
     private static final long RETRY_MS = 100;
-    private static final Pattern SECONDS = Pattern.compile("[0-9]{1,2}(\\.[0-9]{1,9})?");
+    private static final Pattern SECONDS = Pattern.compile("[0-9]+(\\.[0-9]*)?|\\.[0-9]+");
 
     private final Exchange exchange;
     private final Shard shard;

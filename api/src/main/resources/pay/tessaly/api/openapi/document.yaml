@@ -1,10 +1,10 @@
 # The frame of /openapi.json. Each other file here is a tag, with JSON `schemas` and with `calls` by method and path.
-# A call is an OpenAPI operation with four short forms:
+# A call is an OpenAPI operation with these short forms:
 #   query:   names from components.parameters below
 #   path:    the schema of each path parameter that isn't an Id
-#   body:    a schema's name
+#   body:    a schema's name, with `bodiless: true` if it may be left out
 #   answers: for each status, a schema's name or a media type, or a list of them
-# A $ref to a schema needs only its name.
+# A $ref to a schema needs only its name. ListedValues adds the values of some schemas, and a schema for each kind of event.
 openapi: 3.1.0
 info:
   title: Tessaly Pay
@@ -12,7 +12,7 @@ info:
   description: >-
     Any node answers any request. The caller chooses each id, and the id is the idempotency key, for ever: the same
     request again returns the resource as it is now, and another request under that id gets 409. A write's 200 or 202
-    means that it is on disk on a majority. Amounts are whole minor units. Answers may gain fields.
+    means that it is on disk on a majority. Amounts are whole minor units. Answers may gain fields, and their lists of values may grow.
     Give all attempts of a change to keys, webhooks, pauses or nodes the same random `Tpay-Request-Id` header, so that a
     late copy is dropped.
 servers:
@@ -20,7 +20,30 @@ servers:
     description: The first node of `tpay up`
 security:
   - key: []
+webhooks:
+  event:
+    post:
+      operationId: receiveEvent
+      tags: [webhooks]
+      summary: An event, sent to each webhook that takes its type
+      description: It comes at least once and in no order, signed as Standard Webhooks specifies. A checkout has no `payment_method`.
+      security: []
+      parameters:
+        - {name: webhook-id, in: header, required: true, description: "The event's id.", schema: {type: string}}
+        - {name: webhook-timestamp, in: header, required: true, description: "This attempt's time, in seconds from 1970.", schema: {type: string}}
+        - {name: webhook-signature, in: header, required: true, description: "`v1,` and the HMAC-SHA256 of `id.timestamp.body` in base64.", schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: Event}
+      responses:
+        2XX: {description: The event is taken.}
+        "410": {description: The webhook is suspended.}
+        default: {description: The event is sent again.}
 components:
+  headers:
+    NextCursor: {description: "With CSV, the `after` of the next page. The last page has none.", schema: {type: string}}
   securitySchemes:
     key: {type: http, scheme: bearer}
   responses:
@@ -34,6 +57,11 @@ components:
         application/problem+json:
           schema: {$ref: Problem}
   parameters:
+    requestId:
+      name: Tpay-Request-Id
+      in: header
+      description: A random text that is the same in all attempts. By it a late copy of a change to the cluster's settings is dropped.
+      schema: {type: string}
     wait:
       name: wait
       in: query

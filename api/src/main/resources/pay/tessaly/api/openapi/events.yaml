@@ -25,16 +25,15 @@ calls:
     answers: {200: Webhook}
 
 schemas:
-  EventType: {type: string, examples: [checkout.completed, refund.succeeded, payout.returned, break.opened]}
+  EventType: {type: string}
   Event:
     type: object
     required: [id, type, data]
     properties:
       id: {type: string, description: The same in every copy of the event.}
       previous_id: {type: string, description: 'On a late fact''s event in a restored cluster with several gateways: the id that release 0.3 or 0.2 would have given it.'}
-      type: {$ref: EventType}
+      type: {type: string}
       timestamp: {type: string, format: date-time, description: When it happened. Refunds and payouts that release 0.2 ended lack it.}
-      data: {type: object, additionalProperties: true, description: 'A Checkout, Refund, Payout, LateFact, Break or Funds, as the type says.'}
   EventPage:
     type: object
     required: [events, next, more]

@@ -111,6 +111,7 @@ calls:
     summary: Recompute every ledger replica's hash chain and balances
     description: The same request again tells how far it has got.
     body: VerificationRequest
+    bodiless: true
     answers: {200: Verification, 202: Verification}
 
 schemas:
@@ -133,6 +134,7 @@ schemas:
       payable: {$ref: Total}
       in_transit: {$ref: Total}
       pending: {$ref: Total}
+  EntryKind: {type: string}
   Funds:
     type: object
     required: [checkout, seller, status, currency, amount, created_at]
@@ -188,7 +190,7 @@ schemas:
     description: Only a statement's entries have `payable_change` and `balance`.
     properties:
       id: {type: string}
-      kind: {type: string, examples: [sale, refund_paid, payout_reserved, adjustment]}
+      kind: {$ref: EntryKind}
       currency: {$ref: Currency}
       posted_at: {$ref: Time}
       seller: {$ref: Id}

@@ -7,6 +7,7 @@ calls:
       It can be repeated with the same terms. An empty body, or none, captures all of the leg.
     query: [wait]
     body: LegTerms
+    bodiless: true
     answers: {200: Checkout, 202: Checkout}
   POST /v1/checkouts/{id}/legs/{seller}/cancel:
     operationId: cancelLeg

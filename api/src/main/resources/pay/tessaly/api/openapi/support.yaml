@@ -29,6 +29,7 @@ calls:
     description: It makes one ordinary refund for each leg that has money left. The id has 57 characters at most.
     query: [wait]
     body: FullRefundRequest
+    bodiless: true
     answers: {200: FullRefund, 202: FullRefund}
   GET /v1/checkouts/{checkout}/full-refunds/{id}:
     operationId: getFullRefund
