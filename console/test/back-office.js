@@ -117,6 +117,8 @@ export function backOfficeTests() {
     const [whole] = await Promise.all([page.waitForEvent("download"), press("Download CSV")]);
     assert.match(readFileSync(await whole.path(), "utf8"), /sale,.*,USD,10\.00,0\.00,0\.00,10\.00,10\.00,/);
 
+    assert.match(readFileSync(await whole.path(), "utf8"), /^\ufeff[^\ufeff]+$/);
+
     await see("Closing: $10.00");
     await page.getByLabel("To", { exact: true }).fill("2019-01-01");
     await press("Apply");

@@ -3,6 +3,9 @@
 import { request, search } from "./api.js";
 import { h } from "./dom.js";
 
+/** Without it Excel reads the file in the local code page. */
+const BYTE_ORDER_MARK = "\ufeff";
+
 const PAGE_ROWS = "1000";
 
 /** A tab holds the whole file until it is saved. */
@@ -24,7 +27,7 @@ export async function downloadCsv(path, parameters, fileName) {
     }
     after = response.headers.get("next-cursor");
   } while (after);
-  const href = URL.createObjectURL(new Blob(pages, { type: "text/csv" }));
+  const href = URL.createObjectURL(new Blob([BYTE_ORDER_MARK, ...pages], { type: "text/csv" }));
   /** @type {HTMLElement} */ (h("a", { href, download: fileName })).click();
   URL.revokeObjectURL(href);
 }
