@@ -2,23 +2,86 @@ package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReleaseIT {
+    private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]+)");
+    private static final Pattern PATH = Pattern.compile("\\b(?:examples|scripts|deploy|workloads)/[\\w./-]*\\w");
+
+    /** The package's README says that these need the source. */
+    private static final Pattern OF_THE_SOURCE =
+            Pattern.compile("scripts/(simulate|plant-bugs|power-cut|release)\\.sh|scripts/planted.*");
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-    Path folder;
+    static Path folder;
+
+    private static Path unpacked;
+
+    @BeforeAll
+    static void unpack() throws Exception {
+        String archive = run(Tpay.inCheckout("scripts/release.sh"), folder.toString());
+        unpacked = Files.createDirectory(folder.resolve("a folder with spaces"));
+        run("tar", "-xzf", archive.strip(), "-C", unpacked.toString(), "--strip-components=1");
+    }
+
+    @Test
+    void itHasWhatItsDocumentsName() throws IOException {
+        List<Path> named = new ArrayList<>();
+        for (Path page : Stream.concat(list("").stream(), list("docs").stream()).toList()) {
+            String text = page.toString().endsWith(".md") ? Files.readString(page) : "";
+            LINK.matcher(text).results().forEach(link -> named.add(page.resolveSibling(link.group(1))));
+            PATH.matcher(text)
+                    .results()
+                    .filter(path -> !OF_THE_SOURCE.matcher(path.group()).matches())
+                    .forEach(path -> named.add(unpacked.resolve(path.group())));
+        }
+        assertThat(named).isNotEmpty().filteredOn(Files::notExists).isEmpty();
+        assertThat(unpacked.resolve("openapi.json")).content().contains("\"/v1/checkouts/{id}\"");
+    }
+
+    @Test
+    void everyLibraryIsAmongTheNotices() throws IOException {
+        List<PathMatcher> noted = Pattern.compile("(?m)^\\| `(\\S+)`")
+                .matcher(Files.readString(unpacked.resolve("THIRD-PARTY.md")))
+                .results()
+                .map(row -> FileSystems.getDefault().getPathMatcher("glob:" + row.group(1)))
+                .toList();
+        assertThat(list("lib"))
+                .map(Path::getFileName)
+                .filteredOn(jar -> !jar.toString().startsWith("tessaly-"))
+                .allMatch(jar -> noted.stream().anyMatch(row -> row.matches(jar)), "in THIRD-PARTY.md");
+        assertThat(unpacked.resolve("licenses/jackson-core/LICENSE")).content().contains("Apache License");
+    }
+
+    @Test
+    void theExampleShopCompilesThere() throws Exception {
+        Map<String, String> environment = Map.of("TPAY_LIB", "", "TPAY_URL", "nowhere", "TPAY_KEY", "k");
+        assertThat(Tpay.startProgram(unpacked.resolve("examples/shop/run").toString(), folder, environment)
+                        .expectExit(1))
+                .contains("a node's URL must be");
+    }
+
+    private static List<Path> list(String name) throws IOException {
+        try (Stream<Path> files = Files.list(unpacked.resolve(name))) {
+            return files.toList();
+        }
+    }
 
     @Test
     void theArchiveRunsTheDemoOutsideTheCheckout() throws Exception {
-        String archive = run(Tpay.inCheckout("scripts/release.sh"), folder.toString());
-        Path unpacked = Files.createDirectory(folder.resolve("a folder with spaces"));
-        run("tar", "-xzf", archive.strip(), "-C", unpacked.toString(), "--strip-components=1");
-
         try (Tpay demo = Tpay.startProgram(
                 unpacked.resolve("tpay").toString(), folder, Map.of("TPAY_LIB", ""), "demo", "--keep=cluster")) {
             assertThat(demo.expectExit(0)).contains("is killed", "The audit is clean");
@@ -26,11 +89,11 @@ class ReleaseIT {
         assertThat(unpacked.resolve("README.md"))
                 .content()
                 .contains("\n./tpay up")
-                .doesNotContain("\n./test");
+                .doesNotContain("\n./test", "You need Linux, Maven");
         assertThat(unpacked.resolve("target")).as("nothing was built").doesNotExist();
     }
 
-    private String run(String program, String... arguments) throws Exception {
+    private static String run(String program, String... arguments) throws Exception {
         return Tpay.startProgram(program, folder, Map.of(), arguments).expectExit(0);
     }
 }
