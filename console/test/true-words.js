@@ -86,8 +86,7 @@ export function trueWordsTests() {
     await open("Chargebacks");
     await page
       .getByRole("row", { name: /\$2\.50.*Payout returned.*bounced/ })
-      .getByRole("link")
-      .last()
+      .getByRole("link", { name: "p", exact: true })
       .click();
     await page.getByRole("row", { name: / p bounced / }).waitFor();
     await find("alder-books");

@@ -44,7 +44,9 @@ async function stopAndStart(stage) {
     const name = dice.pick(rig.names());
     await rig.kill(name, "SIGTERM");
     rig.start(name);
-    await until("it says so", 30, async () => readFileSync(`${rig.folder}/${name}.log`, "utf8").includes("Stop all nodes"));
+    await until("it says so", 30, async () =>
+      readFileSync(`${rig.folder}/${name}.log`, "utf8").includes("Stop all nodes"),
+    );
   });
   await step("all nodes are killed, and start on the new build", async () => {
     await Promise.all(rig.names().map((name) => rig.kill(name, "SIGKILL")));

@@ -1,7 +1,10 @@
 package pay.tessaly.api.payments;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.LateFailures;
@@ -105,12 +108,19 @@ public final class SearchRoutes {
             throw Problem.invalid("gateway_operation", "is missing");
         }
         exchange.requireLevel(FeatureLevel.V0_5);
-        var query = new Query.OfLedger(new LedgerQuery.PayoutsWith(operation, MAX_PAYOUTS_A_SHARD));
-        exchange.survey(exchange.placement().shards(ShardKinds.LEDGER), query, answers -> {
-            List<Payout> found = answers.stream()
-                    .flatMap(each -> each.list(in -> Payout.read(in.text(), in)).stream())
-                    .toList();
-            exchange.json(200, json -> Json.objects(json, "payouts", found, each -> Views.payout(each, json)));
+        List<Shard> shards = exchange.placement().shards(ShardKinds.LEDGER);
+        Map<String, Payout> found = new LinkedHashMap<>();
+        Consumer<List<Decoder>> take = answers -> answers.forEach(
+                answer -> answer.list(in -> Payout.read(in.text(), in)).forEach(each -> found.put(each.key(), each)));
+        exchange.readEach(shards, new Query.Inspect(new InspectionQuery.PendingAs(operation)), pending -> {
+            take.accept(pending);
+            var ended = new Query.OfLedger(new LedgerQuery.PayoutsWith(operation, MAX_PAYOUTS_A_SHARD));
+            exchange.survey(
+                    shards,
+                    ended,
+                    take.andThen(_ -> exchange.json(
+                            200,
+                            json -> Json.objects(json, "payouts", found.values(), each -> Views.payout(each, json)))));
         });
     }
 

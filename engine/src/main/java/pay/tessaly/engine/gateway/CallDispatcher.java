@@ -222,10 +222,10 @@ public final class CallDispatcher {
     }
 
     /** Only the leader knows the gateway's id of an operation that is pending. */
-    public List<String> ownersOfPending(String operation) {
+    public List<OperationRef> pendingAs(String operation) {
         return open.stream()
                 .filter(each -> each.isPendingAs(operation))
-                .map(each -> each.call().ref().owner())
+                .map(each -> each.call().ref())
                 .toList();
     }
 

@@ -68,7 +68,7 @@ public final class Inspector {
                 yield list(own.size(), own.stream().map(this::current).map(this::inspect), limit);
             }
             case InspectionQuery.PendingAs(String operation) ->
-                Reply.of(out -> out.list(dispatcher.ownersOfPending(operation), (each, to) -> to.text(each)));
+                Reply.of(out -> out.list(dispatcher.pendingAs(operation), (each, to) -> to.text(each.owner())));
             case InspectionQuery.FailedLate(String checkout, List<String> operations) ->
                 Reply.of(out -> out.list(
                         operations.stream()

@@ -23,7 +23,9 @@ import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.money.statement.Span;
 
 /** The leader of a ledger shard. It also answers for balances and the journal. */
@@ -136,6 +138,11 @@ public final class LedgerLeader extends SagaLeader {
                         asked,
                         ledger.openPayouts().stream().map(each -> OpenTransfer.of(each, dispatcher)),
                         context.reactor().loop().wallMs());
+            case Query.Inspect(InspectionQuery.PendingAs(String operation)) ->
+                Reply.of(out -> out.list(
+                        dispatcher.pendingAs(operation),
+                        (ref, to) -> LedgerQuery.payout(ledger, Saga.key(ref.owner(), ref.part()))
+                                .write(to)));
             case Query.Find _, Query.AwaitLeg _, Query.Inspect _ -> Verdict.NOT_FOUND;
         };
     }

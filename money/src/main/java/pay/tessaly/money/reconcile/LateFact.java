@@ -7,13 +7,14 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.TaggedFields;
 
 /**
  * Something that the gateway did by itself, and that is booked.
  *
  * @param series as a {@link Break}'s
  * @param number counts from 1 on each shard
- * @param transfer the id of the refund or payout that failed, otherwise empty
+ * @param transfer the id of the refund or payout that failed, and since V0_5 of the payout that came back. Otherwise it is empty
  * @param isSilent whether it is the failure of an operation whose saga took only the decline. That saga's event says it all.
  *     In a restored shard it may also await its saga
  */
@@ -22,6 +23,9 @@ public record LateFact(
         implements Encodable {
     /** In the binary form it comes before the transfer, and no id is this long. */
     private static final int SILENT = 126;
+
+    /** Its block comes before the time, which is never as small as the block's mark. */
+    private static final int RETURNED_PAYOUT = 1;
 
     /**
      * The history's key, which is also its event's. An id is unique only at its own gateway, so from V0_4 the key also has the
@@ -95,8 +99,12 @@ public record LateFact(
     @Override
     public void write(Encoder out) {
         booked.write(Break.writeSeries(series, out).number(shard).number(number));
+        boolean isFailure = booked.movement().type().isFailure();
+        TaggedFields.writeIfAny(out)
+                .text(RETURNED_PAYOUT, isFailure ? "" : transfer)
+                .end();
         out.number(bookedAtMs);
-        if (booked.movement().type().isFailure()) {
+        if (isFailure) {
             (isSilent ? out.number(SILENT) : out).text(transfer);
         }
     }
@@ -106,10 +114,11 @@ public record LateFact(
         int shard = in.count();
         int number = in.count();
         Booked booked = Booked.read(in);
+        String returned = TaggedFields.readIfAny(in, RETURNED_PAYOUT).text(RETURNED_PAYOUT);
         long bookedAtMs = in.number();
         boolean isFailure = booked.movement().type().isFailure();
         boolean isSilent = isFailure && in.skipIf(SILENT);
-        return new LateFact(shard, series, number, booked, bookedAtMs, isFailure ? in.text() : "", isSilent);
+        return new LateFact(shard, series, number, booked, bookedAtMs, isFailure ? in.text() : returned, isSilent);
     }
 
     LateFact announced(String seller, long nowMs) {

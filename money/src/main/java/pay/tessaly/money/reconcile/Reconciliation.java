@@ -321,11 +321,13 @@ public final class Reconciliation implements Encodable {
     }
 
     void record(Movement fact, OperationRef parent, String seller, boolean isSilent, long nowMs) {
-        boolean isTransfer = parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND;
+        boolean namesTransfer = fact.type().isFailure()
+                ? parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND
+                : fact.type() == Movement.Type.PAYOUT_RETURN && books.level().atLeast(FeatureLevel.V0_5);
         record(
                 new Booked(fact, checkoutOf(parent), seller, books.gatewayOf(parent)),
                 0,
-                isTransfer ? parent.part() : "",
+                namesTransfer ? parent.part() : "",
                 isSilent,
                 nowMs);
         if (fact.type().isFailure()) {

@@ -95,7 +95,8 @@ public sealed interface LedgerQuery extends Encodable {
         };
     }
 
-    private static Encodable payout(Ledger ledger, String key) {
+    /** The payout behind its key. */
+    static Encodable payout(Ledger ledger, String key) {
         Saga payout = requireNonNull(ledger.find(key));
         return out -> payout.write(out.text(key));
     }

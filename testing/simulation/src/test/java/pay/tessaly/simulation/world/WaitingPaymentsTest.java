@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import tools.jackson.databind.JsonNode;
 
 /** What support can find and give back while a payment isn't over. */
@@ -71,6 +72,20 @@ class WaitingPaymentsTest {
         assertThat(found.get("checkouts"))
                 .singleElement()
                 .satisfies(each -> assertThat(each.has("finished_at")).isFalse());
+    }
+
+    @Test
+    void andAPayoutThatIsPendingAtTheGateway() {
+        order("tok", "");
+        world.gateway().setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 2000, \"p99\": 2000}}"));
+        call("PUT", "/v1/sellers/s/payouts/p", "{'currency': 'USD', 'amount': 1}");
+        time.passMs(2500);
+        String search = "/v1/search/payouts?gateway_operation="
+                + world.gateway().operations().getLast().id();
+
+        assertThat(world.client().get(search).findValuesAsString("status")).containsExactly("pending");
+        time.passMs(60_000);
+        assertThat(world.client().get(search).findValuesAsString("status")).containsExactly("paid");
     }
 
     private void order(String token, String more) {
