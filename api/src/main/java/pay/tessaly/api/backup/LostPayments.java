@@ -1,6 +1,9 @@
 package pay.tessaly.api.backup;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -11,7 +14,6 @@ import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.References;
@@ -47,6 +49,10 @@ final class LostPayments {
     private final References references;
 
     private final SortedMap<String, String> overstated = new TreeMap<>();
+
+    /** By break. Those of a refund are empty while its leader is still looking them up. */
+    private final Map<String, Optional<String>> terms = new HashMap<>();
+
     private int booked;
     private int posting;
 
@@ -67,6 +73,7 @@ final class LostPayments {
                 shards.checked(new Instruction.OfRecovery(new RecoveryQuery.ListLosses(number, PAGE))),
                 answer -> {
                     List<Break> page = answer.list(Break::read);
+                    readTerms(page, answer);
                     Fanout.forEach(
                             page,
                             this::book,
@@ -74,6 +81,16 @@ final class LostPayments {
                                     ? done
                                     : () -> bookAfter(page.getLast().number(), shard, done));
                 });
+    }
+
+    /** A leader of release 0.4 gives none. */
+    private void readTerms(List<Break> page, Decoder answer) {
+        int count = answer.remaining() > 0 ? answer.count() : 0;
+        for (Break found : page.subList(0, count)) {
+            boolean isKnown = answer.flag();
+            String text = answer.text();
+            terms.put(found.id(), isKnown ? Optional.of(text) : Optional.empty());
+        }
     }
 
     void requirePosted() {
@@ -122,10 +139,15 @@ final class LostPayments {
 
     private void book(Break found, OperationRef ref, Checkout checkout, Runnable done) {
         Movement row = found.difference().either();
+        Optional<String> shown = terms.getOrDefault(found.id(), Optional.of(""));
         if (row.type().isLateFact()) {
             bookLateFact(found, row, ref, done);
+        } else if (shown.isEmpty()) {
+            posting++;
+            done.run();
         } else if (ref.kind() == OperationRef.Kind.REFUND) {
-            write(ref, RestorationCommand.BookRefund.ofRow(ref, row.amount(), row.parent(), row.id()), saved -> {
+            var booking = RestorationCommand.BookRefund.ofRow(ref, row.amount(), row.parent(), row.id());
+            write(ref, booking.withTerms(shown.get(), exchange.placement().featureLevel()), saved -> {
                 Refund refund = saved == null ? null : Refund.read(Saga.key(ref.owner(), ref.part()), saved);
                 if (refund == null || !count(refund, refund.step(), row)) {
                     overstateSellers(checkout, found);
@@ -196,8 +218,8 @@ final class LostPayments {
     /** It became a break because its parent was unknown, which may have been booked since. */
     private void bookLateFact(Break found, Movement row, OperationRef parent, Runnable done) {
         Shard shard = shardOf(parent);
-        String owner = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_4) ? parent.owner() : "";
-        var query = new Instruction.OfRecovery(new RecoveryQuery.FindLateFact(row.id(), owner));
+
+        var query = new Instruction.OfRecovery(new RecoveryQuery.FindLateFact(row.id(), parent.owner()));
         exchange.write(
                 shard,
                 PartTag.RECONCILIATION.address(new ReconcileCommand.TakeBack(row, parent)),

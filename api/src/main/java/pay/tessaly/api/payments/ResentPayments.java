@@ -70,7 +70,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
         // The books may have the row of a payout that the search misses.
         Runnable ifUntraced = () -> writeUnlessItFails(exchange, shard, transfer.unlessItFails(), then, asNew);
         Consumer<GatewayOperation> ifShown =
-                shown -> writeUnlessItFails(exchange, shard, booking(transfer, shown), then, () -> {
+                shown -> writeUnlessItFails(exchange, shard, booking(exchange, transfer, shown), then, () -> {
                     if (shown.traceStatus() != Trace.Status.DECLINED) {
                         throw Problem.unavailable(
                                 "the gateway took this before the restore, and the books have yet to catch up;"
@@ -115,6 +115,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
             found.stream()
                     .max(GatewayOperation.FURTHEST_LAST)
                     .map(shown -> booking(
+                            exchange,
                             new CheckoutCommand.AskRefund(all.checkout(), id, seller, shown.amount(), all.note()),
                             shown))
                     .ifPresent(ifShown);
@@ -141,9 +142,10 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
                 : shown.amount() == ((CheckoutCommand.AskRefund) transfer).amount();
     }
 
-    private static Command booking(Transfer transfer, GatewayOperation shown) {
+    private static Command booking(Exchange exchange, Transfer transfer, GatewayOperation shown) {
         return transfer instanceof CheckoutCommand.AskRefund refund
                 ? new RestorationCommand.BookRefund(refund, shown.parent(), shown.id(), shown.traceStatus())
+                        .withTerms(shown.reason(), exchange.placement().featureLevel())
                 : new LedgerCommand.BookPayOut(
                         ((LedgerCommand.PayOut) transfer).at(shown.gateway()),
                         shown.traceStatus() == Trace.Status.SUCCEEDED ? shown.id() : "");

@@ -119,7 +119,7 @@ public record GatewayOperation(
         if (metadata.isExpectedStartObjectToken()) {
             for (String name = metadata.nextName(); name != null; name = metadata.nextName()) {
                 metadata.nextToken();
-                reason = name.equals("reason") ? metadata.getValueAsString("") : reason;
+                reason = name.equals("reason") || name.equals("terms") ? metadata.getValueAsString("") : reason;
                 metadata.skipChildren();
             }
         } else {

@@ -146,7 +146,13 @@ public final class HttpGateway implements Gateway {
             }
             case VOID -> label("reason", call.reason(), json.writeStringProperty("authorization", call.subject()));
             case REVERSAL -> label("reason", call.reason(), json.writeStringProperty("capture", call.subject()));
-            case REFUND -> label("refund", ref.part(), json.writeStringProperty("capture", call.subject()));
+            case REFUND -> {
+                json.writeStringProperty("capture", call.subject())
+                        .writeObjectPropertyStart("metadata")
+                        .writeStringProperty("refund", ref.part());
+                Json.optional(json, "terms", call.reason());
+                json.writeEndObject();
+            }
             case PAYOUT ->
                 label(
                         "payout",

@@ -1,5 +1,7 @@
 package pay.tessaly.engine.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -35,6 +37,7 @@ import pay.tessaly.money.saga.OperationRef.Kind;
 final class DoubtedCheckouts {
     private static final int MAX_READS = 128;
     private static final long AGAIN_MS = 5000;
+    private static final long TERMS_POLL_MS = 100;
 
     private record Row(Movement movement, OperationRef ref) {}
 
@@ -47,6 +50,7 @@ final class DoubtedCheckouts {
     private final SincePromotion sincePromotion;
     private final Consumer<GatewayCall> takeOver;
     private final References references;
+    private final LostTerms terms;
 
     /** From when each is first met in doubt, until its open calls are taken over. */
     private final Set<String> reading = new LinkedHashSet<>();
@@ -79,6 +83,7 @@ final class DoubtedCheckouts {
         this.searches = searches;
         this.sincePromotion = sincePromotion;
         this.takeOver = takeOver;
+        terms = new LostTerms(leader, searches);
         references = new References(reactor.view().placement().clusterName());
         if (awaitsBegin()) {
             begin();
@@ -202,6 +207,10 @@ final class DoubtedCheckouts {
             leader.later(AGAIN_MS, () -> unread.add(id));
             return;
         }
+        if (rowsOf(id).stream().filter(row -> termsOf(row) == null).count() > 0) {
+            leader.later(TERMS_POLL_MS, () -> commit(checkout, record));
+            return;
+        }
         List<ReconcileCommand.TakeBack> facts = new ArrayList<>();
         List<RestorationCommand.BookRefund> refunds = new ArrayList<>();
         for (Row row : rowsOf(id)) {
@@ -210,7 +219,8 @@ final class DoubtedCheckouts {
             } else if (row.ref.kind() == Kind.REFUND) {
                 (resumed ? refunds : leftToClients)
                         .add(RestorationCommand.BookRefund.ofRow(
-                                row.ref, row.movement.amount(), row.movement.parent(), row.movement.id()));
+                                        row.ref, row.movement.amount(), row.movement.parent(), row.movement.id())
+                                .withTerms(requireNonNull(termsOf(row)), shard.level()));
             }
         }
         leader.propose(
@@ -218,6 +228,23 @@ final class DoubtedCheckouts {
         if (record.mayHaveSpareHold()) {
             leader.propose(new CheckoutCommand.WatchHold(id));
         }
+    }
+
+    /** Those of a lost refund, or null while they are being looked up. Any other break has none. */
+    @Nullable
+    String termsOf(Break found) {
+        OperationRef ref = references.parse(found.difference().reference());
+        return ref == null || !found.difference().isLostRow()
+                ? ""
+                : termsOf(new Row(found.difference().either(), ref));
+    }
+
+    private @Nullable String termsOf(Row row) {
+        boolean isLostRefund = row.ref.kind() == Kind.REFUND
+                && row.movement.type() == Movement.Type.REFUND
+                && shard.find(row.ref.owner()) != null
+                && shard.find(HeldCalls.keyOf(row.ref)) == null;
+        return isLostRefund ? terms.of(row.ref, row.movement.id()) : "";
     }
 
     /** Those of its captures and reversals. */

@@ -245,6 +245,11 @@ public final class Recovery {
         return doubted == null ? null : doubted.losses(afterNumber, limit);
     }
 
+    @Nullable
+    String termsOf(Break loss) {
+        return doubted == null ? "" : doubted.termsOf(loss);
+    }
+
     public void outdated(OperationRef ref) {
         held.withdrawIfOutdated(ref);
     }

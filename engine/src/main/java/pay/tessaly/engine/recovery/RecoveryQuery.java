@@ -1,6 +1,7 @@
 package pay.tessaly.engine.recovery;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -39,7 +40,7 @@ public sealed interface RecoveryQuery extends Encodable {
     /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries.  */
     record FindLateFact(String operation, String owner) implements RecoveryQuery {}
 
-    /** Gives open breaks, oldest first. They include every row that the books lack or that isn't understood, unless it is a capture's. */
+    /** Gives open breaks, oldest first. They include every row that the books lack or that isn't understood, unless it is a capture's. Then for each it gives whether a lost refund's terms have been looked up, and what they are. */
     record ListLosses(int afterNumber, int limit) implements RecoveryQuery {}
 
     default Answer answer(@Nullable Recovery recovery, SagaStateMachine book, ShardHistory history, ShardFeed feed) {
@@ -58,13 +59,21 @@ public sealed interface RecoveryQuery extends Encodable {
                         : feed.breaks().list(afterNumber, true, limit);
                 yield page == null
                         ? Answer.unavailable("a shard's new leader is still reading its breaks")
-                        : ok(out -> out.list(page, Break::write));
+                        : ok(losses(page, recovery));
             }
         };
     }
 
     private static Answer ok(Encodable body) {
         return Answer.ok(Reply.of(body)::writeReply);
+    }
+
+    private static Encodable losses(List<Break> page, @Nullable Recovery recovery) {
+        List<Optional<String>> terms = page.stream()
+                .map(loss -> Optional.ofNullable(recovery == null ? "" : recovery.termsOf(loss)))
+                .toList();
+        return out -> out.list(page, Break::write)
+                .list(terms, (each, to) -> to.flag(each.isPresent()).text(each.orElse("")));
     }
 
     private static Encodable findUnsent(FindUnsent asked, @Nullable Recovery recovery, SagaStateMachine book) {

@@ -2,9 +2,11 @@ package pay.tessaly.money.checkout;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
@@ -38,6 +40,8 @@ public final class Refund extends OneStepSaga {
         static final List<Phase> ALL = List.of(values());
     }
 
+    private static final int STATES_TERMS = Origin.LAST_TAG + 1;
+
     private final String key;
     private final String seller;
     private final String currency;
@@ -46,6 +50,9 @@ public final class Refund extends OneStepSaga {
     private RefundNote note = RefundNote.NONE;
     private Phase phase = Phase.PENDING;
     private int unposted;
+
+    /** Whether its request has its {@link RefundTerms}. That is fixed at its start, since a key keeps its request. */
+    private boolean statesTerms;
 
     private Refund(String key, String seller, String currency, String capture, long createdAtMs, Split split) {
         super(createdAtMs);
@@ -56,22 +63,31 @@ public final class Refund extends OneStepSaga {
         this.split = split;
     }
 
+    /** @param shownTerms null for a new refund. For one that a restore books, what the gateway has of its {@link RefundTerms} */
     static Refund start(
             String key,
             Checkout checkout,
             int leg,
             long amount,
             RefundNote note,
+            @Nullable String shownTerms,
             Refundable refundable,
             Context context) {
+        RefundTerms lost = shownTerms == null ? null : RefundTerms.parse(shownTerms, amount);
         Order order = checkout.order();
         Order.Leg sold = checkout.sold(leg);
         String capture = checkout.steps().capture(leg).operation();
-        Refund refund = new Refund(key, sold.seller(), order.currency(), capture, context.nowMs(), Split.whole(amount));
-        refund.note = note;
+        long createdAtMs = lost == null ? context.nowMs() : Math.min(lost.createdAtMs(), context.nowMs());
+        Refund refund = new Refund(key, sold.seller(), order.currency(), capture, createdAtMs, Split.whole(amount));
+        refund.note = lost == null || lost.keyName().equals(note.keyName())
+                ? note
+                : new RefundNote(note.reason(), note.metadata(), lost.keyName());
+        refund.statesTerms = shownTerms == null ? context.level().atLeast(FeatureLevel.V0_5) : lost != null;
         refund.gateway = checkout.gateway();
         boolean isSold = checkout.isSold(leg, context.level());
-        Split share = isSold ? refundable.take(checkout.key(), sold, amount, context.level()) : null;
+        Split share = isSold
+                ? refundable.take(checkout.key(), sold, amount, lost == null ? null : lost.share(), context.level())
+                : null;
         if (share == null) {
             refund.phase = isSold || checkout.phase() == Checkout.Phase.COMPLETED
                     ? Phase.EXCEEDS_CAPTURED
@@ -81,7 +97,7 @@ public final class Refund extends OneStepSaga {
             refund.post(
                     EntryKind.REFUND_RESERVED,
                     "",
-                    new Origin(GatewayNumber.BY_HASH, note.requester()).readableAt(context.level()),
+                    new Origin(GatewayNumber.BY_HASH, refund.note.requester()).readableAt(context.level()),
                     context);
             refund.step.open(context.nowMs());
             refund.forEachOpenCall(context.effects()::opened);
@@ -125,14 +141,19 @@ public final class Refund extends OneStepSaga {
     @Override
     public void forEachOpenCall(Consumer<GatewayCall> action) {
         if (step.isOpen()) {
-            action.accept(step.call(
+            GatewayCall call = step.call(
                     OperationRef.Kind.REFUND,
                     Saga.ownerOf(key),
                     Saga.idOf(key),
                     gateway,
                     split.amount(),
                     currency,
-                    capture));
+                    capture);
+            action.accept(
+                    statesTerms
+                            ? call.with(new GatewayCall.Refunding(
+                                    new RefundTerms(split, createdAtMs, note.keyName()).text()))
+                            : call);
         }
     }
 
@@ -173,16 +194,21 @@ public final class Refund extends OneStepSaga {
 
     @Override
     public void write(Encoder out) {
-        Origin.UNKNOWN.at(gateway).writeIfKnown(out);
+        Origin.UNKNOWN
+                .at(gateway)
+                .write(TaggedFields.writeIfAny(out))
+                .flag(STATES_TERMS, statesTerms)
+                .end();
         split.write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
         step.write(FinishTime.write(finishedAtMs, out).choice(phase).number(unposted));
     }
 
     public static Refund read(String key, Decoder in) {
-        GatewayNumber gateway = Origin.readIfKnown(in).gateway();
+        TaggedFields fields = TaggedFields.readIfAny(in, STATES_TERMS);
         Refund refund = new Refund(key, in.text(), in.text(), in.text(), in.number(), Split.read(in));
-        refund.gateway = gateway;
+        refund.gateway = Origin.read(fields).gateway();
+        refund.statesTerms = fields.flag(STATES_TERMS);
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);

@@ -15,6 +15,12 @@ public record Refundable(ShardHistory history) {
 
     /** Gives the amount's fee and tax, or null if that much isn't left. */
     public @Nullable Split take(String checkout, Order.Leg leg, long amount, FeatureLevel level) {
+        return take(checkout, leg, amount, null, level);
+    }
+
+    /** @param lost the fee and tax that a lost cluster gave it. They stand if the leg still has them, and the totals are evened out later */
+    @Nullable
+    Split take(String checkout, Order.Leg leg, long amount, @Nullable Split lost, FeatureLevel level) {
         LegBalance balance = find(checkout, leg.seller());
         if (amount > balance.refundable(leg.split())) {
             return null;
@@ -22,9 +28,19 @@ public record Refundable(ShardHistory history) {
         Split share = level.atLeast(FeatureLevel.V0_3)
                 ? ProRata.next(leg.split(), balance.refunded, amount)
                 : leg.split().minus(balance.refunded).share(amount);
+        if (lost != null && !lost.equals(share) && fitsIn(leg.split(), balance.refunded.plus(lost))) {
+            share = lost;
+            balance.mayBeUneven = true;
+        }
         balance.refunded = balance.refunded.plus(share);
         save(checkout, leg.seller(), balance);
         return share;
+    }
+
+    private static boolean fitsIn(Split whole, Split part) {
+        return part.fee() <= whole.fee()
+                && part.tax() <= whole.tax()
+                && part.amount() - part.fee() - part.tax() <= whole.amount() - whole.fee() - whole.tax();
     }
 
     void giveBack(String checkout, String seller, Split share, FeatureLevel level) {

@@ -23,6 +23,11 @@ record Refunds(
         Refundable refundable,
         Declines declines) {
     Reply ask(CheckoutCommand.AskRefund asked, boolean mayFail, Context context) {
+        return ask(asked, null, mayFail, context);
+    }
+
+    /** @param shownTerms see {@link Refund#start} */
+    Reply ask(CheckoutCommand.AskRefund asked, @Nullable String shownTerms, boolean mayFail, Context context) {
         String key = Saga.key(asked.checkout(), asked.id());
         Refund known = sagas.find(key);
         if (known != null) {
@@ -40,7 +45,7 @@ record Refunds(
             return Verdict.SELLER_NOT_IN_CHECKOUT;
         }
         RefundNote note = context.level().atLeast(FeatureLevel.V0_3) ? asked.note() : RefundNote.NONE;
-        Refund refund = Refund.start(key, checkout, leg, asked.amount(), note, refundable, context);
+        Refund refund = Refund.start(key, checkout, leg, asked.amount(), note, shownTerms, refundable, context);
         if (refund.isFinal() && !mayFail) {
             return Verdict.WOULD_FAIL;
         }
@@ -136,7 +141,9 @@ record Refunds(
     private boolean start(Part part, Checkout checkout, RefundNote note, Context context) {
         long left = left(part, checkout, context.level());
         if (left > 0) {
-            sagas.add(Refund.start(part.key, checkout, part.leg, left, note, refundable, context), context.effects());
+            sagas.add(
+                    Refund.start(part.key, checkout, part.leg, left, note, null, refundable, context),
+                    context.effects());
         }
         return left > 0;
     }

@@ -196,11 +196,11 @@ public final class Restoration implements Encodable {
         if (known != null
                 || (lacking > 0 && !hasFailed)
                 || asked.amount() > sold.split().amount()) {
-            return shard.refunding().ask(named, false, context);
+            return shard.refunding().ask(named, shown.terms(), false, context);
         }
         Split replacements = setAside(checkout, leg, lacking);
         shard.clawbacks().makeRoom(checkout, leg, asked.amount(), context);
-        Reply started = shard.refunding().ask(named, false, context);
+        Reply started = shard.refunding().ask(named, shown.terms(), false, context);
         boolean wasMade = trace.wasMade() || hasFailed;
         if (wasMade && started instanceof Refund refund) {
             settleAsMade(refund, trace, context);

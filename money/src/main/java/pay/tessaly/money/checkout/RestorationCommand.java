@@ -5,6 +5,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
@@ -31,9 +32,27 @@ public sealed interface RestorationCommand extends Command {
      *
      * @param asked its seller may be empty, since the capture names the leg
      * @param operation the gateway's id of the refund
+     * @param terms what the gateway has of its {@link RefundTerms}, or empty
      */
-    record BookRefund(CheckoutCommand.AskRefund asked, String capture, String operation, Trace.Status status)
+    record BookRefund(
+            CheckoutCommand.AskRefund asked, String capture, String operation, Trace.Status status, String terms)
             implements RestorationCommand {
+        private static final int TERMS = 1;
+
+        public BookRefund(CheckoutCommand.AskRefund asked, String capture, String operation, Trace.Status status) {
+            this(asked, capture, operation, status, "");
+        }
+
+        /** With the terms, if a cluster at this level can read them. */
+        public BookRefund withTerms(String shown, FeatureLevel level) {
+            return level.atLeast(FeatureLevel.V0_5) ? new BookRefund(asked, capture, operation, status, shown) : this;
+        }
+
+        @Override
+        public FeatureLevel since() {
+            return terms.isEmpty() ? FeatureLevel.V0_4 : FeatureLevel.V0_5;
+        }
+
         @Override
         public String subject() {
             return asked.checkout();
@@ -46,15 +65,17 @@ public sealed interface RestorationCommand extends Command {
         }
 
         public void writeFields(Encoder out) {
+            TaggedFields.writeIfAny(out).text(TERMS, terms).end();
             asked.write(out);
             out.choice(status).text(capture).text(operation);
         }
 
         public static BookRefund read(Decoder in) {
+            String terms = TaggedFields.readIfAny(in, TERMS).text(TERMS);
             in.skipIf(CheckoutCommand.ASK_REFUND);
             CheckoutCommand.AskRefund asked = CheckoutCommand.AskRefund.read(in);
             Trace.Status status = in.choice(Trace.Status.ALL);
-            return new BookRefund(asked, in.text(), in.text(), status);
+            return new BookRefund(asked, in.text(), in.text(), status, terms);
         }
     }
 

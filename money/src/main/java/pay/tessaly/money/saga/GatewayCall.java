@@ -37,6 +37,9 @@ public record GatewayCall(
     /** A void or reversal. The gateway keeps the reason for a restore. */
     public record Undoing(String reason) implements Detail {}
 
+    /** A refund that a client asked for. The gateway keeps its terms for a restore. */
+    public record Refunding(String terms) implements Detail {}
+
     public boolean isPerLeg() {
         return detail instanceof OneLeg;
     }
@@ -50,11 +53,12 @@ public record GatewayCall(
         return detail instanceof Challengeable(String url) ? url : "";
     }
 
-    /** What the gateway keeps as the operation's {@code metadata.reason}, or empty. */
+    /** What the gateway keeps as the operation's {@code metadata.reason} or a refund's {@code metadata.terms}, or empty. */
     public String reason() {
         return switch (detail) {
             case OneLeg(String terms) -> terms;
             case Undoing(String reason) -> reason;
+            case Refunding(String terms) -> terms;
             case Plain _, Challengeable _, Barred _ -> "";
         };
     }
@@ -89,6 +93,7 @@ public record GatewayCall(
             case OneLeg(String terms) -> out.number(2).text(terms);
             case Barred _ -> out.number(3);
             case Undoing(String reason) -> out.number(4).text(reason);
+            case Refunding(String terms) -> out.number(5).text(terms);
         }
     }
 
@@ -105,6 +110,7 @@ public record GatewayCall(
             case 2 -> new OneLeg(in.text());
             case 3 -> new Barred();
             case 4 -> new Undoing(in.text());
+            case 5 -> new Refunding(in.text());
             default -> throw MalformedException.unknown("detail of a call", tag);
         };
     }

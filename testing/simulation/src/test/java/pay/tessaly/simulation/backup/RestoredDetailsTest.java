@@ -3,14 +3,18 @@ package pay.tessaly.simulation.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a restored payment shows beside its status and its amount. */
 class RestoredDetailsTest {
+    private static final String SALE = """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok",
+                 "legs": [{"seller": "a", "amount": 1000, "fee": 100}]}""";
+
     private final Shop shop = new Shop();
 
     @ParameterizedTest
@@ -38,7 +42,6 @@ class RestoredDetailsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "restore-shifts-refund-fee", withExceptions = AssertionError.class)
     void refundsThatAreSentAgainInAnotherOrderKeepTheirFees() {
         List<Long> fees = refundAndLose();
 
@@ -53,10 +56,41 @@ class RestoredDetailsTest {
         assertThat(shop.payable("a")).isEqualTo(900 - 10 + 1);
     }
 
+    /** The second is sent again, and the first is booked from its row. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefundThatNobodySendsAgainKeepsItsFeeTimeAndKey(boolean isSaleLost) {
+        Runnable sell = () -> shop.call("PUT", "/v1/checkouts/c?wait=5", SALE);
+        if (isSaleLost) {
+            shop.backUp();
+            sell.run();
+        } else {
+            sell.run();
+            shop.backUp();
+        }
+        refund("first");
+        refund("second");
+        List<String> before = details();
+        shop.restoreAndPromote();
+        sell.run();
+        refund("second");
+        shop.steps.resume("{}");
+        shop.world.time().passMs(10_000);
+
+        assertThat(details()).isEqualTo(before);
+        assertThat(shop.payable("a")).isEqualTo(900 - 10 + 1);
+    }
+
+    private List<String> details() {
+        return Stream.of("first", "second")
+                .map(id -> shop.world.client().get("/v1/checkouts/c/refunds/" + id))
+                .flatMap(refund -> Stream.of("fee", "created_at", "key")
+                        .map(field -> refund.required(field).asString()))
+                .toList();
+    }
+
     private List<Long> refundAndLose() {
-        shop.call("PUT", "/v1/checkouts/c?wait=5", """
-                {"shopper": "u", "currency": "USD", "payment_method": "tok",
-                 "legs": [{"seller": "a", "amount": 1000, "fee": 100}]}""");
+        shop.call("PUT", "/v1/checkouts/c?wait=5", SALE);
         shop.backUp();
         List<Long> fees = List.of(refund("first"), refund("second"));
         shop.restoreAndPromote();
