@@ -6,13 +6,15 @@
 
 **Cause.** Any node that matched the id recorded the reference.
 
-**Fix.** `FirstReference`: each node notes what it sees, and the record takes most of the nodes, or three. While two nodes disagree and there is no record, neither calls the gateway, and both say why.
+**A fix that failed.** Release 0.4 had the nodes vote. The first node was then still checked by the id alone, and a majority with the wrong account won. Nodes that share a mistake in their settings are no witnesses for each other.
 
-**What stays as in 0.3.0.** Until a second node is upgraded, the first is checked by the id alone. If most nodes are given the wrong account, that goes on record. Checking an old operation of the books at the gateway would catch both.
-It wasn't built, since a provider that has archived that operation would then stop every node in an upgrade.
-The feed is never archived, but 0.3.0 stored nothing of its rows except the first id and a count. Asking for a row with the cluster's name among the first fails both ways: the right account may begin with an earlier system's rows, and the wrong one may serve a cluster of the same name.
-With nothing on record that the two accounts don't share, any rule that refuses the wrong one also refuses some right one.
+**Fix.** The books know what no other account has. While no reference is on record, a node finds one of the newest sales at that gateway in the ledger's journal (`JournalCaptures`), and reads its capture there by id.
+Only if the gateway shows it, with the same reference, does the node make calls and put the first reference on record. The votes are gone.
 
-**Cost.** Up to a few more settings for each gateway. One wrong node also stops the calls of one right node, until it is put right or a third is upgraded.
+The earlier objection was that a provider may have archived the operation. The newest is the last to go, and for that case the node's fault gives a name for `--confirm-gateway`. The name is a hash of what the node saw, so a flag that is left in place confirms no other account.
 
-**Test.** `GatewayIdentityTest.theFirstNodeOfAnUpgradeDoesNotDecideAloneWhichAccountIsTheClusters`. `anotherAccountIsRefusedWhileNoUpgradedNodeHasTheRightOne` shows what stays, and is expected to fail.
+**What stays.** If the books have no sale at that gateway, the first id is all that is checked, and nothing goes on record until they have one.
+
+**Cost.** Until the reference is on record, which happens once, a node that starts makes no gateway call while a ledger shard that it must read has no leader.
+
+**Test.** `GatewayIdentityTest.anotherAccountIsRefusedHoweverManyUpgradedNodesHaveIt` and the two after it, and `JournalCapturesTest`. A model-run test restarted a real cluster of 0.3.0 on this build, with all three nodes at an account with the same first id: all stayed unready and paid nothing, and they served again at the right one.

@@ -116,6 +116,14 @@ final class NodeOptions {
                     "Let halted shards go on from what is left of their data. The log of the node's last run gives the NAME, which works once.")
     List<String> acceptedLosses = new ArrayList<>();
 
+    @Option(
+            names = "--confirm-gateway",
+            split = ",",
+            paramLabel = "NAME",
+            description =
+                    "Take a gateway's account for the cluster's, though it no longer shows the books' last capture. /readyz gives the NAME.")
+    List<String> confirmedGateways = new ArrayList<>();
+
     @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")
     boolean accessLog;
 
@@ -142,7 +150,10 @@ final class NodeOptions {
                         new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
                         NodeConfig.LOG_SEGMENT_BYTES,
                         GatewaySettings.of(
-                                gatewayUrls, declared.keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
+                                gatewayUrls,
+                                declared.keyTtlMs(),
+                                System.getenv(SandboxRoutes.URL_VARIABLE) != null,
+                                confirmedGateways),
                         FeatureLevel.LATEST),
                 adminKey(),
                 bearerKey("TPAY_GATEWAY_KEY"),

@@ -37,6 +37,7 @@ import pay.tessaly.engine.leader.ShardContext;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.part.ShardLeader;
 import pay.tessaly.engine.part.ShardMachine;
+import pay.tessaly.engine.query.JournalCaptures;
 import pay.tessaly.engine.recovery.Standby;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
@@ -89,7 +90,10 @@ public final class Server {
                                 node.reactors().getFirst(),
                                 self,
                                 endpoints.apply(0),
-                                config.gatewayKey())
+                                config.gatewayKey(),
+                                new JournalCaptures(
+                                        node.reactors().getFirst(),
+                                        clusterSettings.addresses().size()))
                         .start()
                 : null;
         new GatewayTime(host.loops().getFirst(), node.clock(), endpoints.apply(0), config.gatewayKey()).start();

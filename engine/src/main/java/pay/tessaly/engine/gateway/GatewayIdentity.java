@@ -1,11 +1,14 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.HashRange;
 import pay.tessaly.base.MalformedException;
 
 /**
@@ -16,6 +19,9 @@ import pay.tessaly.base.MalformedException;
  * its operations, so the first row that has a reference must be the same too, since no other account has that. Until something has
  * settled there is neither, and the address at which the gateway first answered stands in. If none has ever answered, nothing was
  * sent, so a mistyped address can be replaced.
+ *
+ * <p>A cluster may have only the mark on record, as after an upgrade from 0.3. A node then needs the gateway to show one of the books'
+ * newest captures, or an operator's word, before it makes a call or puts the reference on record. What other nodes see proves nothing.
  */
 final class GatewayIdentity {
     /** One failure may be a lost packet, and would let a node with a wrong key become ready. */
@@ -32,11 +38,14 @@ final class GatewayIdentity {
 
     private static final String NO_REFERENCE = "none";
 
+    /** What the cluster itself knows of its gateways. */
+    record Books(BookedCaptures captures, Supplier<References> references) {}
+
     private final GatewaySettings clusterSettings;
     private final int place;
     private final String address;
     private final Settlements feed;
-    private final FirstReference firstReference;
+    private final Books books;
     private final BiConsumer<String, String> configure;
     private final Runnable changed;
 
@@ -45,6 +54,7 @@ final class GatewayIdentity {
     private @Nullable String provedMark;
     private @Nullable String provedReference;
     private String fault = "";
+    private boolean asksBooks;
     private int lastStatus;
     private int probes;
     private int failures;
@@ -60,12 +70,12 @@ final class GatewayIdentity {
             HttpGateway.Endpoint endpoint,
             String key,
             HttpSettlements.Timer timer,
-            FirstReference firstReference,
+            Books books,
             BiConsumer<String, String> configure,
             Runnable changed) {
         this.clusterSettings = clusterSettings;
         this.place = place;
-        this.firstReference = firstReference;
+        this.books = books;
         this.configure = configure;
         this.changed = changed;
         address = clusterSettings.addresses().get(place);
@@ -104,9 +114,9 @@ final class GatewayIdentity {
      */
     void attend(Map<String, String> settings, boolean offers) {
         String mark = settings.get(markSetting(place));
-        String reference = settings.get(firstReference.setting());
+        String reference = settings.get(referenceSetting(place));
         boolean settled = mark == null
-                ? !offers && address.equals(settings.get(addressSetting(place)))
+                ? !offers && GatewaySettings.isSame(settings.getOrDefault(addressSetting(place), ""), address)
                 : mark.equals(provedMark) && (reference == null ? !offers : reference.equals(provedReference));
         if (!proved || keySuspect || !fault.isEmpty() || !settled) {
             if (++probes == SILENT_PROBES_FOR_OUTAGE) {
@@ -143,7 +153,7 @@ final class GatewayIdentity {
 
     private void onPage(Iterator<Settlements.Row> rows, Map<String, String> settings) {
         String mark = settings.get(markSetting(place));
-        String recorded = settings.get(firstReference.setting());
+        String recorded = settings.get(referenceSetting(place));
         String first;
         String reference = "";
         try {
@@ -166,32 +176,69 @@ final class GatewayIdentity {
         if (mark == null) {
             judgeByAddress(first, settings);
             if (proved && recorded == null && !reference.isEmpty()) {
-                configure.accept(firstReference.setting(), reference);
+                configure.accept(referenceSetting(place), reference);
             }
         } else if ((first.equals(mark) && (recorded == null || recorded.equals(reference)))
                 || clusterSettings.mayStartEmpty()) {
             provedMark = mark;
             provedReference = recorded;
-            conclude(recorded == null ? judgeByOthers(reference, settings) : "");
+            if (recorded != null || (proved && reference.isEmpty())) {
+                conclude("");
+            } else {
+                judgeByBooks(first, reference);
+            }
         } else {
             conclude("--gateway %s has another settlement feed than the cluster's gateway; it could move money twice"
                     .formatted(address));
         }
     }
 
-    /** While two nodes disagree, neither is known to be right. */
-    private String judgeByOthers(String reference, Map<String, String> settings) {
-        if (!reference.isEmpty() && firstReference.attest(reference, settings)) {
-            configure.accept(firstReference.setting(), reference);
-            return "";
+    private void judgeByBooks(String first, String reference) {
+        String account = HexFormat.of().toHexDigits(HashRange.hash(first + ' ' + reference));
+        if (clusterSettings.mayStartEmpty() || clusterSettings.confirmed().contains(account)) {
+            accept(reference);
+        } else if (!asksBooks) {
+            asksBooks = true;
+            books.captures.findNewest(
+                    place,
+                    newest -> {
+                        asksBooks = false;
+                        // With no capture on the books, nothing tells two accounts apart, and none goes on record.
+                        newest.ifPresentOrElse(capture -> judgeBy(capture, reference, account), () -> conclude(""));
+                    },
+                    () -> {
+                        asksBooks = false;
+                        onFailure();
+                    });
         }
-        return firstReference
-                .dissenter(reference, settings)
-                .filter(_ -> !clusterSettings.mayStartEmpty())
-                .map(other ->
-                        "--gateway %s has another settlement feed than that of node %s; one of the two could move money twice"
-                                .formatted(address, other))
-                .orElse("");
+    }
+
+    private void judgeBy(BookedCaptures.Capture capture, String reference, String account) {
+        feed.readReference(
+                capture.operation(),
+                shown -> {
+                    if (shown.equals(books.references.get().reference(capture.ref()))) {
+                        accept(reference);
+                    } else {
+                        conclude(
+                                ("--gateway %s doesn't show the capture %s of checkout %s, so it may be another account, and could"
+                                                + " move money twice; if its provider has only archived that, restart one node with"
+                                                + " --confirm-gateway=%s")
+                                        .formatted(
+                                                address,
+                                                capture.operation(),
+                                                capture.ref().owner(),
+                                                account));
+                    }
+                },
+                this::onFailure);
+    }
+
+    private void accept(String reference) {
+        if (!reference.isEmpty()) {
+            configure.accept(referenceSetting(place), reference);
+        }
+        conclude("");
     }
 
     /** Names the first row with a reference by that and its place. It is empty while there may yet be one. */
@@ -209,8 +256,7 @@ final class GatewayIdentity {
     private void judgeByAddress(String first, Map<String, String> settings) {
         String answeredAt = settings.get(addressSetting(place));
         String expected = answeredAt == null ? clusterSettings.founded(settings).get(place) : answeredAt;
-        if (!address.equals(expected)) {
-
+        if (!GatewaySettings.isSame(expected, address)) {
             if (answeredAt == null && answers >= ANSWERS_BEFORE_CLAIM) {
                 configure.accept(addressSetting(place), address);
             }
@@ -220,7 +266,7 @@ final class GatewayIdentity {
         }
         if (answeredAt == null) {
             // Another node may be claiming its own address, so nothing is sent until the cluster has chosen.
-            configure.accept(addressSetting(place), address);
+            configure.accept(addressSetting(place), expected);
             fault = "";
             changed.run();
             return;
@@ -248,6 +294,10 @@ final class GatewayIdentity {
 
     static String markSetting(int place) {
         return "gateway-mark/" + place;
+    }
+
+    private static String referenceSetting(int place) {
+        return "gateway-first-reference/" + place;
     }
 
     private static String addressSetting(int place) {

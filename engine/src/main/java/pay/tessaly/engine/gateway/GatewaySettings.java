@@ -10,14 +10,29 @@ import pay.tessaly.cluster.placement.ClusterSettings;
  * What one node is told about the gateways, beside what the cluster's settings hold. A payment's gateway is chosen by
  * its place in the list. A key that is replayed at another gateway, or after its time, moves money again.
  *
+ * @param addresses each with its path, since one proxy may serve several gateways
  * @param mayStartEmpty the gateway is the simulator of {@code tpay up}, which forgets its feed when it is killed
+ * @param confirmed the names of accounts that an operator says are the cluster's, though the books don't show it
  */
-public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean mayStartEmpty) implements ClusterSettings {
+public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean mayStartEmpty, List<String> confirmed)
+        implements ClusterSettings {
     static final String KEY_TTL = "gateway-key-ttl-ms";
     private static final String ADDRESSES = "gateways";
 
-    public static GatewaySettings of(List<URI> urls, long keyTtlMs, boolean mayStartEmpty) {
-        return new GatewaySettings(urls.stream().map(URI::getRawAuthority).toList(), keyTtlMs, mayStartEmpty);
+    public GatewaySettings(List<String> addresses, long keyTtlMs, boolean mayStartEmpty) {
+        this(addresses, keyTtlMs, mayStartEmpty, List.of());
+    }
+
+    public static GatewaySettings of(List<URI> urls, long keyTtlMs, boolean mayStartEmpty, List<String> confirmed) {
+        List<String> addresses = urls.stream()
+                .map(url -> url.getRawAuthority() + url.getRawPath().replaceFirst("/+$", ""))
+                .toList();
+        return new GatewaySettings(addresses, keyTtlMs, mayStartEmpty, confirmed);
+    }
+
+    /** Release 0.4 put no path on record, so an address without one stands for any. */
+    static boolean isSame(String recorded, String address) {
+        return address.equals(recorded) || (recorded.indexOf('/') < 0 && address.startsWith(recorded + '/'));
     }
 
     @Override
@@ -30,8 +45,8 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
         List<String> founded = founded(clusterSettings);
         boolean matches = founded.size() == addresses.size()
                 && IntStream.range(0, founded.size())
-                        .allMatch(place -> addresses.get(place).equals(founded.get(place))
-                                || !founded.contains(addresses.get(place)));
+                        .allMatch(place -> isSame(founded.get(place), addresses.get(place))
+                                || founded.stream().noneMatch(other -> isSame(other, addresses.get(place))));
         if (!matches) {
             throw new IllegalArgumentException(
                     "--gateway is %s, but the cluster was founded with %s; another number or order could move money twice"

@@ -8,7 +8,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.health.NodeHealth;
-import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -41,10 +40,13 @@ public final class GatewayWatch {
             Reactor reactor,
             String self,
             List<HttpGateway.Endpoint> endpoints,
-            String key) {
+            String key,
+            BookedCaptures captures) {
         this.clusterSettings = clusterSettings;
         this.reactor = reactor;
         this.self = self;
+        var books = new GatewayIdentity.Books(
+                captures, () -> new References(reactor.view().placement().clusterName()));
         identities = IntStream.range(0, endpoints.size())
                 .mapToObj(place -> new GatewayIdentity(
                         clusterSettings,
@@ -52,8 +54,7 @@ public final class GatewayWatch {
                         endpoints.get(place),
                         key,
                         reactor.loop()::schedule,
-                        new FirstReference(
-                                place, self, this::members, (name, value) -> configure(reactor, name, value)),
+                        books,
                         this::setOnce,
                         this::report))
                 .toList();
@@ -108,13 +109,6 @@ public final class GatewayWatch {
         boolean offers = offers(reactor);
         identities.forEach(identity -> identity.attend(settings, offers));
         ticked = true;
-    }
-
-    private List<String> members() {
-        return reactor.view().placement().members().stream()
-                .filter(member -> member.state() != Member.State.REMOVED)
-                .map(Member::name)
-                .toList();
     }
 
     private void report() {

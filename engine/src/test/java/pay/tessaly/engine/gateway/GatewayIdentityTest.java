@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.OperationRef;
 
 class GatewayIdentityTest {
     private static final String HEADER = "seq,id,type,reference,parent,currency,amount,created_at\n";
@@ -19,13 +21,11 @@ class GatewayIdentityTest {
     private static final Response REFUSAL = new Response(401, Headers.NONE, new byte[0]);
 
     private final Map<String, String> settings =
-            new HashMap<>(clusterSettings("founded").settings());
-    private List<String> members = List.of("a");
+            new HashMap<>(new GatewaySettings(List.of("founded"), 40_000, false).settings());
+    private Optional<BookedCaptures.Capture> booked = Optional.empty();
+    private boolean areBooksDown;
+    private List<String> confirmed = List.of();
     private Response answer = Response.NO_ANSWER;
-
-    private static GatewaySettings clusterSettings(String address) {
-        return new GatewaySettings(List.of(address), 40_000, false);
-    }
 
     private static Response page(String rows) {
         return new Response(200, Headers.NONE, (HEADER + rows).getBytes(UTF_8));
@@ -36,12 +36,14 @@ class GatewayIdentityTest {
     }
 
     private GatewayIdentity start(String address, Response given) {
-        return run(identity("a", address, settings::put), given);
+        return run(identity(address, settings::put), given);
     }
 
-    private GatewayIdentity identity(String node, String address, BiConsumer<String, String> configure) {
+    private GatewayIdentity identity(String address, BiConsumer<String, String> configure) {
         HttpGateway.Endpoint endpoint = (request, timeoutMs, then) -> {
-            if (answer.status() == 200) {
+            if (request.target().startsWith("/v1/operations/")) {
+                then.accept(operationInFeed(request.target().substring("/v1/operations/".length())));
+            } else if (answer.status() == 200) {
                 List<String> rows =
                         answer.bodyText().lines().skip(1).map(row -> row + '\n').toList();
                 FeedReadingTest.adapter(HEADER, rows).send(request, timeoutMs, then);
@@ -49,16 +51,40 @@ class GatewayIdentityTest {
                 then.accept(answer);
             }
         };
-        var firstReference = new FirstReference(0, node, () -> members, configure);
+        BookedCaptures captures = (_, then, failed) -> {
+            if (areBooksDown) {
+                failed.run();
+            } else {
+                then.accept(booked);
+            }
+        };
         return new GatewayIdentity(
-                clusterSettings(address),
+                new GatewaySettings(List.of(address), 40_000, false, confirmed),
                 0,
                 endpoint,
                 "key",
                 (_, task) -> task.run(),
-                firstReference,
+                new GatewayIdentity.Books(captures, () -> new References("shop")),
                 configure,
                 () -> {});
+    }
+
+    private Response operationInFeed(String id) {
+        return answer.bodyText()
+                .lines()
+                .map(row -> row.split(",", -1))
+                .filter(cells -> cells[1].equals(id))
+                .map(cells ->
+                        "{\"id\": \"%s\", \"type\": \"capture\", \"reference\": \"%s\", \"status\": \"succeeded\"}"
+                                .formatted(id, cells[3]))
+                .map(json -> new Response(200, Headers.NONE, json.getBytes(UTF_8)))
+                .findFirst()
+                .orElse(new Response(404, Headers.NONE, new byte[0]));
+    }
+
+    private void book(String operation) {
+        booked = Optional.of(
+                new BookedCaptures.Capture(new OperationRef(OperationRef.Kind.CAPTURE, "1", "a", 1), operation));
     }
 
     private GatewayIdentity run(GatewayIdentity identity, Response given) {
@@ -83,7 +109,9 @@ class GatewayIdentityTest {
     void anotherAccountThatNumbersItsOperationsAlikeIsRefused() {
         String funded = "1,bt_1,bank_transfer,,,USD,5000,t\n";
         Response own = page(funded + "2,ca_3,capture,shop:c:1:a:1,au_2,USD,5,t\n");
-        run(start("founded", page(funded)), own);
+        GatewayIdentity first = start("founded", page(funded));
+        book("ca_3");
+        run(first, own);
 
         assertThat(start("founded", own).isProved()).isTrue();
         assertThat(start("founded", page(funded + "2,ca_3,capture,other:c:1:a:1,au_2,USD,5,t\n"))
@@ -92,34 +120,61 @@ class GatewayIdentityTest {
         assertThat(start("founded", page(funded)).isProved()).isFalse();
     }
 
-    @Test
-    void theFirstNodeOfAnUpgradeDoesNotDecideAloneWhichAccountIsTheClusters() {
-        members = List.of("a", "b", "c");
-        settings.put(GatewayIdentity.markSetting(0), "ca_1");
-        Response own = page("1,ca_1,capture,shop:c:1:a:1,au_2,USD,5,t\n");
-        Response other = page("1,ca_1,capture,other:c:1:a:1,au_2,USD,5,t\n");
-        GatewayIdentity misled = run(identity("a", "founded", settings::put), other);
+    /** The cluster of 0.3 has only the first row's id on record. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"2,ca_1,capture,other:c:1:a:1,au_2,USD,5,t\n", "2,ca_7,capture,shop:c:9:a:1,au_2,USD,5,t\n", ""})
+    void anotherAccountIsRefusedHoweverManyUpgradedNodesHaveIt(String otherRows) {
+        String funded = "1,bt_1,bank_transfer,,,USD,5000,t\n";
+        settings.put(GatewayIdentity.markSetting(0), "bt_1");
+        book("ca_1");
 
-        GatewayIdentity second = run(identity("b", "founded", settings::put), own);
-        assertThat(run(misled, other).isProved()).isFalse();
-        assertThat(second.fault()).contains("than that of node a");
+        for (int node = 0; node < 3; node++) {
+            GatewayIdentity misled = start("founded", page(funded + otherRows));
+            assertThat(misled.isProved()).isFalse();
+            assertThat(misled.fault()).contains("doesn't show the capture ca_1 of checkout 1");
+        }
 
-        assertThat(run(identity("c", "founded", settings::put), own).isProved()).isTrue();
-        assertThat(run(second, own).isProved()).isTrue();
-        assertThat(run(misled, other).fault()).contains("than the cluster's gateway");
-        assertThat(start("founded", own).isProved()).isTrue();
+        assertThat(start("founded", page(funded + "2,ca_1,capture,shop:c:1:a:1,au_2,USD,5,t\n"))
+                        .isProved())
+                .isTrue();
+        areBooksDown = true;
+        assertThat(start("founded", page(funded + otherRows)).fault()).contains("than the cluster's gateway");
     }
 
-    /** The cluster's own account has "shop" in its first row. */
     @Test
-    @ExpectedToFail(value = "first-upgraded-node-names-the-account", withExceptions = AssertionError.class)
-    void anotherAccountIsRefusedWhileNoUpgradedNodeHasTheRightOne() {
-        members = List.of("a", "b", "c");
-        settings.put(GatewayIdentity.markSetting(0), "ca_1");
-        Response other = page("1,ca_1,capture,other:c:1:a:1,au_2,USD,5,t\n");
+    void booksThatCannotBeReadProveNothingAndAreNoFault() {
+        settings.put(GatewayIdentity.markSetting(0), "op_1");
+        areBooksDown = true;
 
-        assertThat(Stream.of("a", "b").map(node -> run(identity(node, "founded", settings::put), other)))
-                .noneMatch(GatewayIdentity::isProved);
+        GatewayIdentity waiting = start("founded", startingWith("op_1"));
+
+        assertThat(List.of(waiting.isProved(), waiting.wasTried())).containsExactly(false, true);
+        assertThat(waiting.fault()).isEmpty();
+    }
+
+    @Test
+    void anOperatorConfirmsOneAccountWhoseCaptureIsArchived() {
+        settings.put(GatewayIdentity.markSetting(0), "op_1");
+        book("archived");
+        GatewayIdentity unconfirmed = start("founded", startingWith("op_1"));
+        confirmed = List.of(unconfirmed.fault().replaceFirst(".*--confirm-gateway=", ""));
+
+        assertThat(start("founded", page("1,op_1,capture,another,p,USD,5,t\n")).isProved())
+                .isFalse();
+        assertThat(start("founded", startingWith("op_1")).isProved()).isTrue();
+        assertThat(run(unconfirmed, startingWith("op_1")).isProved()).isTrue();
+    }
+
+    @Test
+    void anotherPathIsAnotherAddressUnlessNoneIsOnRecord() {
+        assertThat(start("founded/a", EMPTY).isProved()).isTrue();
+        assertThat(settings).containsValue("founded").doesNotContainValue("founded/a");
+
+        settings.clear();
+        settings.putAll(new GatewaySettings(List.of("founded/a"), 40_000, false).settings());
+        assertThat(start("founded/a", EMPTY).isProved()).isTrue();
+        assertThat(start("founded/b", EMPTY).fault()).contains("no payment has settled at founded/a");
     }
 
     @Test
@@ -132,7 +187,7 @@ class GatewayIdentityTest {
 
     @Test
     void nothingIsSentUntilTheClusterHasTheAddressOnRecord() {
-        GatewayIdentity whileTheDirectoryIsDown = identity("a", "founded", (_, _) -> {});
+        GatewayIdentity whileTheDirectoryIsDown = identity("founded", (_, _) -> {});
 
         assertThat(run(whileTheDirectoryIsDown, EMPTY).isProved()).isFalse();
 

@@ -3,11 +3,15 @@ package pay.tessaly.engine.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.http.HttpClient;
@@ -26,6 +30,29 @@ class KeySafetyTest {
     @ValueSource(strings = {"a,b", "a,renamed"})
     void aGatewayMayChangeItsAddress(String addresses) {
         assertThatNoException().isThrownBy(() -> list(addresses).check(FOUNDED));
+    }
+
+    /** The last was founded by release 0.4, which kept no paths. */
+    @ParameterizedTest
+    @CsvSource({
+        "h/a h/b, h/a/ h/b, true",
+        "h/a h/b, h/b h/a, false",
+        "h h/b, h/b h, false",
+        "h g, g/a h/b, false",
+        "h h, h/a h/b, true"
+    })
+    void gatewaysAtOneHostDifferByTheirPaths(String founded, String given, boolean isTaken) {
+        Throwable refusal =
+                catchThrowable(() -> ofUrls(given).check(ofUrls(founded).settings()));
+
+        assertThat(refusal == null).isEqualTo(isTaken);
+    }
+
+    private static GatewaySettings ofUrls(String addresses) {
+        List<URI> urls = Stream.of(addresses.split(" "))
+                .map(each -> URI.create("http://" + each))
+                .toList();
+        return GatewaySettings.of(urls, 40_000, false, List.of());
     }
 
     @Test
