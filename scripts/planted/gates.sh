@@ -19,3 +19,6 @@ plant split-unplaced gates upload/ShardUploader 'found.filter(this::hasShard).is
 plant no-refusal-for-the-store store-outage upload/ArchiveGate 'isBehind() ? WRITE_REFUSED : null' null
 plant full-store-goes-unseen store-outage upload/Uplink 'log.probeIfIdle(probe);' ''
 plant backlog-has-no-cap long-outages upload/LogUploader 'heldBytes.get() >= maxHeldBytes' false
+plant trust-any-folder unshared-folder upload/Lease 'if (isRightStore)' 'if (true)'
+plant sweep-needed-logs retention control/Sweeper 'neededFrom.getOrDefault(run, Long.MAX_VALUE)' Long.MAX_VALUE
+plant sweep-nothing retention control/ArchiveControl 'sweep(uplink);' ''

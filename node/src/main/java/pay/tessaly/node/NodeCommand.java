@@ -104,7 +104,7 @@ public final class NodeCommand implements Callable<Integer> {
                 new FileDisk(options.data),
                 Workers.prompt("log"),
                 () -> Workers.yielding("shard"),
-                new Archives(ArchiveKey.fromEnvironment(NodeOptions::secret)));
+                new Archives(ArchiveKey.fromEnvironment(NodeOptions::secret), options.data));
         Server server = new Server(
                 config,
                 host,

@@ -31,7 +31,7 @@ final class RestoreFromArchive {
         this.url = url;
         this.folders = folders;
         cache = folders.beside(".cache");
-        var archives = new Archives(ArchiveKey.fromEnvironment(RestoreFromArchive::secret));
+        var archives = new Archives(ArchiveKey.fromEnvironment(RestoreFromArchive::secret), Path.of(""));
         archive = new ArchiveRestore(archives.apply(url), url, cluster, new RealForeground());
     }
 

@@ -41,7 +41,7 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
                 Files.list(Files.createDirectories(local.folder().resolve(LOCAL_FOLDER)))) {
             isEmpty = content.findAny().isEmpty();
         }
-        String url = local.folder().resolve(LOCAL_FOLDER).toAbsolutePath().toString();
+        String url = "../" + LOCAL_FOLDER;
         ArchiveReport report = enabling.report();
         if (report.isOff() || (isEmpty && report.json().path("url").asString().equals(url))) {
             enabling.enable(url, !report.isOff());

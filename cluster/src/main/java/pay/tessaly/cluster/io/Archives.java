@@ -14,12 +14,15 @@ import pay.tessaly.cluster.objects.EncryptedStore;
 /** Opens the real store at an address, once. That does no I/O. */
 public final class Archives implements Function<String, ObjectStore> {
     private final ArchiveKey key;
+    private final Path home;
     private final Map<String, ObjectStore> open = new ConcurrentHashMap<>();
     private final Executor workers = Executors.newFixedThreadPool(
             Math.max(2, Runtime.getRuntime().availableProcessors()),
             Thread.ofPlatform().name("cipher").daemon().factory());
 
-    public Archives(ArchiveKey key) {
+    /** @param home what an address that starts with {@code ../} goes from. For a node that is its data folder */
+    public Archives(ArchiveKey key, Path home) {
+        this.home = home;
         this.key = key;
     }
 
@@ -29,12 +32,12 @@ public final class Archives implements Function<String, ObjectStore> {
         return open.computeIfAbsent(url, _ -> new EncryptedStore(new FolderStore(folderAt(url)), key, workers));
     }
 
-    private static Path folderAt(String url) {
+    private Path folderAt(String url) {
         if (url.startsWith("file:/")) {
             return Path.of(URI.create(url));
         }
-        if (url.startsWith("/")) {
-            return Path.of(url);
+        if (url.startsWith("/") || url.startsWith("../")) {
+            return home.resolve(url);
         }
         throw new IllegalArgumentException(
                 "an archive's address is the full path of a folder that all nodes share, not " + url);

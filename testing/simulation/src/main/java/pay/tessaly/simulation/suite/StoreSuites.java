@@ -2,11 +2,14 @@ package pay.tessaly.simulation.suite;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.store.GateStories;
+import pay.tessaly.simulation.store.Retention;
 import pay.tessaly.simulation.store.StoreOutage;
 import pay.tessaly.simulation.store.StoreWeather;
+import pay.tessaly.simulation.store.UnsharedFolder;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
@@ -24,7 +27,20 @@ final class StoreSuites {
                         GateStories.COUNT),
                 new Listed(new Suite("enable-archive", Shape::small, StoreSuites::enabling), 12),
                 new Listed(new Suite("flaky-store", Shape::small, StoreSuites::flakyStore), 12),
-                new Listed(new Suite("store-outage", StoreSuites::outageShape, StoreSuites::outage), 6));
+                new Listed(new Suite("store-outage", StoreSuites::outageShape, StoreSuites::outage), 6),
+                new Listed(
+                        new Suite(
+                                "unshared-folder",
+                                time -> Shape.small(time).withFaultyMs(1),
+                                world -> List.of(new UnsharedFolder(world))),
+                        3),
+                new Listed(
+                        new Suite(
+                                "retention",
+                                Retention::shape,
+                                world -> List.of(
+                                        Enabling.atOnce(world), new Retention(world), new Payments(world, 5000))),
+                        1));
     }
 
     private static List<Scenario> enabling(World world) {

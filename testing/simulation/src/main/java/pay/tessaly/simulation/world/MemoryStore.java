@@ -24,6 +24,7 @@ public final class MemoryStore {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private Predicate<String> unreachableFrom = _ -> false;
     private Predicate<String> unwritable = _ -> false;
+    private Predicate<String> unmountedAt = _ -> false;
     private long leastUs = 500;
     private long mostUs = 5_000;
     private double faultShare;
@@ -60,6 +61,12 @@ public final class MemoryStore {
         return () -> unwritable = _ -> false;
     }
 
+    /** These clients read from an empty folder in its place. Returns what ends that. */
+    public Runnable unmount(Predicate<String> clients) {
+        unmountedAt = clients;
+        return () -> unmountedAt = _ -> false;
+    }
+
     /** The store as the product sees it: under the key, with the computing done on this executor. */
     public ObjectStore open(String client, Executor worker) {
         return new EncryptedStore(plain(client), KEY, worker);
@@ -80,7 +87,8 @@ public final class MemoryStore {
 
             @Override
             public CompletableFuture<Optional<byte[]>> get(String name) {
-                return call(client, "gets", () -> Optional.ofNullable(objects.get(name)));
+                return call(
+                        client, "gets", () -> Optional.ofNullable(unmountedAt.test(client) ? null : objects.get(name)));
             }
 
             @Override
