@@ -24,12 +24,16 @@ public final class TaggedFields {
     private static final int MAX_TAG = 63;
     private static final int MARK = 127;
 
-    public static final TaggedFields NONE = new TaggedFields(new Decoder(new byte[0]));
+    public static final TaggedFields NONE = new TaggedFields(new Decoder(new byte[0]), 0);
 
     private final Decoder block;
 
-    private TaggedFields(Decoder block) {
+    /** A bit for each tag that it has. */
+    private final long tags;
+
+    private TaggedFields(Decoder block, long tags) {
         this.block = block;
+        this.tags = tags;
     }
 
     /** For a new form. An empty block takes one byte. */
@@ -52,6 +56,7 @@ public final class TaggedFields {
         }
         Decoder block = in.nested();
         Decoder each = block.fork();
+        long tags = 0;
         for (int previous = 0; each.remaining() > 0; ) {
             int header = each.count();
             if (header / 2 <= previous || header / 2 > lastTag) {
@@ -59,8 +64,9 @@ public final class TaggedFields {
             }
             skipValue(header, each);
             previous = header / 2;
+            tags |= 1L << previous;
         }
-        return new TaggedFields(block);
+        return new TaggedFields(block, tags);
     }
 
     /** Reads what {@link #writeIfAny} wrote. */
@@ -69,7 +75,7 @@ public final class TaggedFields {
     }
 
     public boolean isEmpty() {
-        return block.remaining() == 0;
+        return tags == 0;
     }
 
     public long number(int tag) {
@@ -97,21 +103,20 @@ public final class TaggedFields {
     }
 
     private @Nullable Decoder find(int wanted) {
-        if (isEmpty()) {
-            return null;
-        }
+        return ((tags >>> (wanted / 2)) & 1) == 0 ? null : seek(wanted);
+    }
+
+    /** Apart, so that asking for a field that isn't there is small enough to be inlined. */
+    private Decoder seek(int wanted) {
         Decoder each = block.fork();
-        while (each.remaining() > 0) {
-            int header = each.count();
-            if (header == wanted) {
-                return each;
-            }
-            if (header / 2 == wanted / 2) {
-                throw new MalformedException("field " + wanted / 2 + " is of another type");
-            }
+        int header = each.count();
+        for (; header / 2 != wanted / 2; header = each.count()) {
             skipValue(header, each);
         }
-        return null;
+        if (header != wanted) {
+            throw new MalformedException("field " + wanted / 2 + " is of another type");
+        }
+        return each;
     }
 
     private static void skipValue(int header, Decoder in) {

@@ -73,7 +73,7 @@ record ShardDuties(
     private Duties ofLedger(Stint stint) {
         Ledger ledger = state.part(Ledger.class);
         LedgerDuties.Factory backOffice = (leader, takeSpare) -> new BackOffice(
-                new RunDriver(site.reactor(), leader, ledger.finance(), takeSpare),
+                new RunDriver(site.reactor(), leader, site.shard().id(), ledger.finance(), takeSpare),
                 new Verifier(site.reactor(), site.shard().id(), verifying));
         return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint);
     }

@@ -10,6 +10,7 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.ThreeDSecureJson;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
+import pay.tessaly.backoffice.payouts.OtherHoldings;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
@@ -98,7 +99,7 @@ public final class PaymentRoutes {
                 },
                 saved -> saved.order().meansSameAs(order),
                 () -> call.write(
-                        new CheckoutCommand.Submit(exchange.target().segment(3), order, origin(exchange), false),
+                        new CheckoutCommand.Submit(exchange.target().segment(3), order, originOfOrder(exchange), false),
                         resent));
     }
 
@@ -166,17 +167,25 @@ public final class PaymentRoutes {
     private static void payOut(Exchange exchange, ResentPayments resent) {
         SagaCall<Payout> call = payout(exchange);
         Fields body = exchange.body(Set.of("currency", "amount"));
-        var asked = new LedgerCommand.PayOut(
-                exchange.target().segment(3),
-                exchange.target().segment(5),
-                body.currency("currency"),
-                body.amount("amount"),
-                origin(exchange));
-        call.checkIfNew(() -> Valid.requireNoCardNumber("id", asked.id()), _ -> true, () -> call.write(asked, resent));
+        String seller = exchange.target().segment(3);
+        String id = exchange.target().segment(5);
+        String currency = body.currency("currency");
+        long amount = body.amount("amount");
+        Origin origin =
+                Origin.by(exchange.keyName()).readableAt(exchange.placement().featureLevel());
+        int shard = exchange.placement().owner(ShardKinds.LEDGER, seller).id();
+        call.checkIfNew(
+                () -> Valid.requireNoCardNumber("id", id),
+                _ -> true,
+                () -> OtherHoldings.read(
+                        exchange.reactor(),
+                        shard,
+                        currency,
+                        elsewhere -> exchange.run(() -> call.write(
+                                new LedgerCommand.PayOut(seller, id, currency, amount, origin, elsewhere), resent))));
     }
 
-    /** For a checkout or a payout, whose owner is the path's first id. */
-    private static Origin origin(Exchange exchange) {
+    private static Origin originOfOrder(Exchange exchange) {
         int gateways = GatewaySettings.count(exchange.placement().settings());
         return new Origin(
                         GatewayNumber.usualFor(exchange.target().segment(3), gateways),

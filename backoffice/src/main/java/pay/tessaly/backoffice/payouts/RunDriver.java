@@ -7,6 +7,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -16,6 +17,7 @@ import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.finance.Sweep;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Reply;
 
@@ -38,21 +40,32 @@ public final class RunDriver {
     /** Asking whether a run is over takes a read of each ledger shard, so with many of them it is asked less often. */
     private static final long POLL_MS_PER_SHARD = 10;
 
+    /** After a pause as long as this, a run waits for a new reading of the gateways' funds. */
+    private static final long MAX_READING_AGE_MS = 1000;
+
     private final Reactor reactor;
     private final Leader leader;
+    private final int shard;
     private final Finance finance;
     private final IntUnaryOperator takeSpare;
     private final NoticeCourier courier;
     private int runsPolled;
     private long pollDueMs = Long.MIN_VALUE;
+
+    /** The other shards' holdings, as they were last read for this run. */
+    private Holdings elsewhere = Holdings.NONE;
+
+    private String elsewhereFor = "";
+    private long elsewhereDueMs = Long.MIN_VALUE;
     private boolean stepping;
     private boolean asking;
     private boolean ended;
 
     /** @param takeSpare says how many of the payouts that a step wants may start now */
-    public RunDriver(Reactor reactor, Leader leader, Finance finance, IntUnaryOperator takeSpare) {
+    public RunDriver(Reactor reactor, Leader leader, int shard, Finance finance, IntUnaryOperator takeSpare) {
         this.reactor = reactor;
         this.leader = leader;
+        this.shard = shard;
         this.finance = finance;
         this.takeSpare = takeSpare;
         courier = new NoticeCourier(reactor, leader.gate(), finance.notices(), this::propose);
@@ -66,6 +79,10 @@ public final class RunDriver {
             return;
         }
         courier.deliver();
+        if (choosesGateways() && !finance.gatewayFunds().hasCountedAll()) {
+            propose(new FinanceCommand.CountGatewayFunds(
+                    GatewaySettings.count(reactor.view().newest().settings())));
+        }
         if (asking) {
             return;
         }
@@ -92,6 +109,9 @@ public final class RunDriver {
             return;
         }
         reactor.loop().schedule(STEP_MS, this::step);
+        if (choosesGateways() && !knowsOtherHoldings(sweep)) {
+            return;
+        }
         int shards = shards().size();
         int pending =
                 finance.sweeps().open().stream().mapToInt(Sweep::pendingPayouts).sum();
@@ -100,8 +120,28 @@ public final class RunDriver {
                 Math.clamp(MAX_PAYOUTS_PER_S * STEP_MS / 1000 / shards, 1, MAX_STEP_PAYOUTS));
         int granted = leader.holdsLease() ? takeSpare.applyAsInt((int) payouts) : 0;
         if (granted > 0) {
-            propose(sweep.advance(granted));
+            propose(sweep.advance(granted, elsewhere));
         }
+    }
+
+    private boolean choosesGateways() {
+        return finance.knowsGateways() && OtherHoldings.matter(reactor.view().newest());
+    }
+
+    /** It also starts the next reading, if that is due. */
+    private boolean knowsOtherHoldings(Sweep sweep) {
+        if (reactor.loop().nowMs() >= elsewhereDueMs) {
+            if (reactor.loop().nowMs() - MAX_READING_AGE_MS > elsewhereDueMs) {
+                elsewhereFor = "";
+            }
+            elsewhereDueMs = Long.MAX_VALUE;
+            OtherHoldings.read(reactor, shard, sweep.currency(), read -> {
+                elsewhere = read;
+                elsewhereFor = sweep.run();
+                elsewhereDueMs = reactor.loop().nowMs() + POLL_MS_PER_SHARD * shards().size();
+            });
+        }
+        return elsewhereFor.equals(sweep.run());
     }
 
     /** Unless every ledger shard answers, a later tick asks again. */
@@ -111,7 +151,7 @@ public final class RunDriver {
         List<Shard> shards = shards();
         List<Progress> parts = new ArrayList<>();
         int[] unanswered = {shards.size()};
-        shards.forEach(shard -> reactor.router().read(shard.id(), query, 0, answer -> {
+        shards.forEach(each -> reactor.router().read(each.id(), query, 0, answer -> {
             if (answer instanceof Answer.Ok ok) {
                 parts.add(Progress.read(Reply.valueOf(ok.body())));
             }

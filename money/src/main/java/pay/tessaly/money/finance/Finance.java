@@ -11,6 +11,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
@@ -26,6 +27,7 @@ public final class Finance implements Encodable {
 
     private final Notices notices = new Notices();
     private final Supplier<FeatureLevel> level;
+    private final GatewayFunds gatewayFunds;
     private final Holds holds;
     private final Sweeps sweeps;
     private final Runs runs;
@@ -42,6 +44,7 @@ public final class Finance implements Encodable {
             Predicate<String> isUsed,
             Payer payer) {
         this.level = level;
+        gatewayFunds = journal.gatewayFunds();
         holds = new Holds(history, notices);
         sweeps = new Sweeps(history, level, journal, isUsed, payer, holds);
         runs = new Runs(history, notices);
@@ -66,6 +69,10 @@ public final class Finance implements Encodable {
             case FinanceCommand.StartSweep(String run, Terms terms) -> sweeps.start(run, terms);
             case FinanceCommand.StopSweep(String run) -> sweeps.stop(run);
             case FinanceCommand.Advance step -> sweeps.advance(step, nowMs, effects);
+            case FinanceCommand.CountGatewayFunds(int gateways) -> {
+                gatewayFunds.countOld(gateways);
+                yield Verdict.OK;
+            }
             case FinanceCommand.AddSchedule(String id, Schedule.Plan plan) -> schedules.add(id, plan, nowMs);
             case FinanceCommand.StopSchedule(String id) -> schedules.stop(id);
             case FinanceCommand.StartDueRuns() -> schedules.startDue(nowMs);
@@ -96,6 +103,7 @@ public final class Finance implements Encodable {
             case UNPAID -> sweeps.unpaidBy(id).page(query.from(), query.limit(), Unpaid::read);
             case NOTICES -> Reply.of(out -> out.number(notices.delivered()).number(notices.last()));
             case DELIVERED_TAX_CLAIMS -> Reply.of(out -> out.number(heldTax.delivered(id)));
+            case GATEWAY_FUNDS -> Reply.of(gatewayFunds.in(id));
             case SCHEDULE -> found(schedules.find(id));
             case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));
         };
@@ -103,6 +111,15 @@ public final class Finance implements Encodable {
 
     static Reply found(@Nullable Encodable value) {
         return value == null ? Verdict.NOT_FOUND : Reply.of(value);
+    }
+
+    /** Whether the shard can choose a payout's gateway. */
+    public boolean knowsGateways() {
+        return level.get().atLeast(FeatureLevel.V0_5);
+    }
+
+    public GatewayFunds gatewayFunds() {
+        return gatewayFunds;
     }
 
     public Notices notices() {
@@ -128,6 +145,9 @@ public final class Finance implements Encodable {
     @Override
     public void write(Encoder out) {
         List.of(notices, holds, sweeps, runs, schedules).forEach(part -> part.write(out));
+        if (knowsGateways()) {
+            gatewayFunds.write(out);
+        }
     }
 
     public void load(Decoder in) {
@@ -136,5 +156,8 @@ public final class Finance implements Encodable {
         sweeps.load(in);
         runs.load(in);
         schedules.load(in);
+        if (knowsGateways()) {
+            gatewayFunds.load(in);
+        }
     }
 }

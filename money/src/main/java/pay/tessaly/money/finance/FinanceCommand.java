@@ -6,7 +6,10 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.GatewayFunds;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Verdict;
 
@@ -73,7 +76,31 @@ public sealed interface FinanceCommand extends Encodable {
     record StopSweep(String run) implements FinanceCommand {}
 
     /** Does nothing unless the sweep has examined exactly {@code from} accounts. */
-    record Advance(String run, int from, int maxPayouts) implements FinanceCommand {}
+    record Advance(String run, int from, int maxPayouts, Holdings elsewhere) implements FinanceCommand {
+        private static final int ELSEWHERE = 1;
+
+        public Advance(String run, int from, int maxPayouts) {
+            this(run, from, maxPayouts, Holdings.NONE);
+        }
+
+        private void writeTerms(Encoder out) {
+            out.text(run).number(from).number(maxPayouts);
+            TaggedFields.writeIfAny(out).nested(ELSEWHERE, elsewhere.orNull()).end();
+        }
+
+        private static Advance readTerms(Decoder in) {
+            return new Advance(
+                    in.text(), in.count(), in.count(), Holdings.in(TaggedFields.readIfAny(in, ELSEWHERE), ELSEWHERE));
+        }
+    }
+
+    /** See {@link GatewayFunds#countOld}. */
+    record CountGatewayFunds(int gateways) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_5;
+        }
+    }
 
     record AddSchedule(String id, Schedule.Plan plan) implements FinanceCommand {}
 
@@ -121,8 +148,8 @@ public sealed interface FinanceCommand extends Encodable {
             case StartSweep(String run, Terms terms) ->
                 terms.write(out.number(8).text(run));
             case StopSweep(String run) -> out.number(9).text(run);
-            case Advance(String run, int from, int maxPayouts) ->
-                out.number(10).text(run).number(from).number(maxPayouts);
+            case Advance step -> step.writeTerms(out.number(10));
+            case CountGatewayFunds(int gateways) -> out.number(18).number(gateways);
             case AddSchedule(String id, Schedule.Plan plan) ->
                 plan.write(out.number(11).text(id));
             case StopSchedule(String id) -> out.number(12).text(id);
@@ -149,13 +176,14 @@ public sealed interface FinanceCommand extends Encodable {
             case 7 -> new FinishRun(in.text(), Progress.read(in));
             case 8 -> new StartSweep(in.text(), Terms.read(in));
             case 9 -> new StopSweep(in.text());
-            case 10 -> new Advance(in.text(), in.count(), in.count());
+            case 10 -> Advance.readTerms(in);
             case 11 -> new AddSchedule(in.text(), Schedule.Plan.read(in));
             case 12 -> new StopSchedule(in.text());
             case 13 -> new StartDueRuns();
             case 14 -> new Delivered(in.number());
             case 16 -> new RemitIfHeld(Remit.readTerms(in));
             case 17 -> new ClaimTax(Entry.read(in), HeldTax.Reading.read(in));
+            case 18 -> new CountGatewayFunds(in.count());
             default -> throw MalformedException.unknown("finance command", tag);
         };
     }

@@ -24,7 +24,9 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** How many {@link Notices} every shard has, and how many there are. Since V0_4. */
         NOTICES,
         /** {@link HeldTax#delivered} of the currency that is the id. Since V0_5. */
-        DELIVERED_TAX_CLAIMS;
+        DELIVERED_TAX_CLAIMS,
+        /** This shard's holdings in the currency that is the id. Since V0_5. */
+        GATEWAY_FUNDS;
 
         static final List<Subject> ALL = List.of(values());
 

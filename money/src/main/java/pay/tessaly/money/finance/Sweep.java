@@ -5,6 +5,7 @@ import java.util.Set;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.Holdings;
 
 /** One shard's share of a run: a single pass over its accounts, in the order that they were opened. */
 public final class Sweep implements Encodable {
@@ -27,13 +28,21 @@ public final class Sweep implements Encodable {
         return !canceled && progress.examined < progress.accounts;
     }
 
+    public String run() {
+        return run;
+    }
+
+    public String currency() {
+        return terms.currency();
+    }
+
     public int pendingPayouts() {
         return pending.size();
     }
 
     /** The command for the next step. */
-    public FinanceCommand advance(int maxPayouts) {
-        return new FinanceCommand.Advance(run, progress.examined, maxPayouts);
+    public FinanceCommand advance(int maxPayouts, Holdings elsewhere) {
+        return new FinanceCommand.Advance(run, progress.examined, maxPayouts, elsewhere);
     }
 
     @Override

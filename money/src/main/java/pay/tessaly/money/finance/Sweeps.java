@@ -17,6 +17,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Progress.Fate;
 import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.SellerAccounts;
 import pay.tessaly.money.journal.Split;
@@ -98,7 +99,7 @@ public final class Sweeps implements Encodable {
                 left > 0 && sweep.hasAccountsLeft() && sweep.pending.size() < mostPending; ) {
             SellerAccounts next = accounts.get(sweep.progress.examined++);
             left -= next.costOfReading();
-            examine(sweep, next, nowMs, effects);
+            examine(sweep, next, step.elsewhere(), nowMs, effects);
         }
         fileIfOver(sweep);
         return Verdict.OK;
@@ -130,7 +131,7 @@ public final class Sweeps implements Encodable {
                 : 0;
     }
 
-    private void examine(Sweep sweep, SellerAccounts accounts, long nowMs, Effects effects) {
+    private void examine(Sweep sweep, SellerAccounts accounts, Holdings elsewhere, long nowMs, Effects effects) {
         long amount = dueTo(accounts, sweep.terms);
         if (amount == 0) {
             return;
@@ -144,7 +145,7 @@ public final class Sweeps implements Encodable {
             sweep.progress.count(Fate.ID_TAKEN, amount);
             note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
         } else {
-            payer.start(seller, id, accounts.currency(), amount, nowMs, effects);
+            payer.start(seller, id, accounts.currency(), amount, elsewhere, nowMs, effects);
             sweep.pending.add(seller);
             sweep.progress.count(Fate.PENDING, amount);
         }

@@ -135,7 +135,7 @@ public record Entry(
     }
 
     private boolean hasFields() {
-        return !origin.equals(Origin.UNKNOWN) || !funding.isEmpty();
+        return !origin.isUnknown() || !funding.isEmpty();
     }
 
     /** Any tagged fields come first, so an entry that has none is in the form of the first release. */

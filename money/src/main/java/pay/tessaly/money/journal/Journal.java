@@ -1,11 +1,14 @@
 package pay.tessaly.money.journal;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Stored;
 
 /** One shard's entries, and the balances that they add up to. Posting is the only way to change either. */
@@ -15,6 +18,7 @@ public final class Journal implements Encodable {
     private final Balances balances;
     private final Days days;
     private final TimeMarks marks;
+    private final GatewayFunds gatewayFunds;
     private boolean marksTimes;
     private long lastPostedAtMs;
     private long floorMs;
@@ -23,6 +27,7 @@ public final class Journal implements Encodable {
         balances = new Balances(history, accountsInMemory);
         this.history = history;
         days = new Days(history);
+        gatewayFunds = new GatewayFunds(history);
         marks = new TimeMarks(history);
     }
 
@@ -43,6 +48,7 @@ public final class Journal implements Encodable {
         PostedEntry posted = new PostedEntry(lastPostedAtMs, accounts.backBytesFrom(position), entry);
         history.append(Stored.JOURNAL_ENTRY, ShardHistory.NO_KEY, chain.add(posted));
         balances.post(accounts, entry, position);
+        gatewayFunds.count(entry);
         if (accounts.isAtMarker()) {
             history.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));
         }
@@ -81,6 +87,16 @@ public final class Journal implements Encodable {
     public SellerHistory history(String seller, String currency) {
         SellerAccounts accounts = balances.find(seller, currency);
         return new SellerHistory(history, accounts == null ? SellerAccounts.empty(seller, currency) : accounts);
+    }
+
+    /** Its binary form is stored with finance's. */
+    public GatewayFunds gatewayFunds() {
+        return gatewayFunds;
+    }
+
+    /** For a payout that the seller's balance covers. See {@link GatewayFunds#choose}. */
+    public GatewayNumber gatewayFor(String seller, String currency, long amount, Holdings elsewhere) {
+        return gatewayFunds.choose(requireNonNull(balances.find(seller, currency)), amount, elsewhere);
     }
 
     public Balances balances() {

@@ -14,6 +14,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.part.Part;
@@ -23,7 +24,9 @@ import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -167,7 +170,7 @@ public final class Ledger implements SagaStateMachine, Part {
 
     /**
      * A run that is made again has its id used for whatever the balance is by then, and gives way to the payout that the
-     * gateway has. One that is declined by now may have been paid first, which is then booked with its failure.
+     * gateway has. One that was begun at another gateway moves to that one. One that is declined by now may have been paid first, which is then booked with its failure.
      */
     private void amend(Payout open, LedgerCommand.PayOut taken, String paidAs, long nowMs, Effects effects) {
         var ref = new OperationRef(
@@ -175,6 +178,13 @@ public final class Ledger implements SagaStateMachine, Part {
                 taken.seller(),
                 taken.id(),
                 open.step().attempt());
+        GatewayNumber gateway = taken.origin().gateway();
+        if (open.amount() == taken.amount() && gateway.isRecorded() && !gateway.equals(open.gateway())) {
+            open.moveTo(gateway, journal);
+            effects.settled(ref);
+            open.forEachOpenCall(effects::opened);
+            payouts.changed(open, effects);
+        }
         if (open.amount() != taken.amount()) {
             if (finance.sweeps().giveWay(open)) {
                 open.settle(new Outcome(ref, Outcome.Result.DECLINED, ""), journal, nowMs, effects);
@@ -205,14 +215,16 @@ public final class Ledger implements SagaStateMachine, Part {
         save(made, payout, effects);
     }
 
-    private Payout startPayout(String seller, String id, String currency, long amount, long nowMs, Effects effects) {
-        var asked = new LedgerCommand.PayOut(seller, id, currency, amount);
+    private Payout startPayout(
+            String seller, String id, String currency, long amount, Holdings elsewhere, long nowMs, Effects effects) {
+        var asked = new LedgerCommand.PayOut(seller, id, currency, amount, Origin.UNKNOWN, elsewhere);
         return save(asked, begin(asked, nowMs, effects), effects);
     }
 
     private Payout begin(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
         Payout payout = create(asked, nowMs);
-        payout.start(journal, finance.holds().stop(asked.seller()), effects);
+        Holdings elsewhere = finance.knowsGateways() ? asked.elsewhere() : Holdings.NONE;
+        payout.start(journal, finance.holds().stop(asked.seller()), elsewhere, effects);
         return payout;
     }
 

@@ -5,8 +5,10 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
@@ -60,10 +62,13 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
-    record PayOut(String seller, String id, String currency, long amount, Origin origin)
+    /** @param elsewhere what the other ledger shards have at each gateway, if the shard is to choose one */
+    record PayOut(String seller, String id, String currency, long amount, Origin origin, Holdings elsewhere)
             implements LedgerCommand, Transfer {
+        private static final int ELSEWHERE = Origin.LAST_TAG + 1;
+
         public PayOut(String seller, String id, String currency, long amount) {
-            this(seller, id, currency, amount, Origin.UNKNOWN);
+            this(seller, id, currency, amount, Origin.UNKNOWN, Holdings.NONE);
         }
 
         @Override
@@ -72,11 +77,13 @@ public sealed interface LedgerCommand extends Command {
         }
 
         public PayOut at(GatewayNumber gateway) {
-            return new PayOut(seller, id, currency, amount, origin.at(gateway));
+            return new PayOut(seller, id, currency, amount, origin.at(gateway), Holdings.NONE);
         }
 
         private void write(int tag, Encoder out) {
-            origin.writeIfKnown(out.number(tag))
+            origin.write(TaggedFields.writeIfAny(out.number(tag)))
+                    .nested(ELSEWHERE, elsewhere.orNull())
+                    .end()
                     .text(seller)
                     .text(id)
                     .text(currency)
@@ -94,8 +101,9 @@ public sealed interface LedgerCommand extends Command {
         }
 
         static PayOut read(Decoder in) {
-            Origin origin = Origin.readIfKnown(in);
-            return new PayOut(in.text(), in.text(), in.text(), in.number(), origin);
+            TaggedFields fields = TaggedFields.readIfAny(in, ELSEWHERE);
+            return new PayOut(
+                    in.text(), in.text(), in.text(), in.number(), Origin.read(fields), Holdings.in(fields, ELSEWHERE));
         }
     }
 

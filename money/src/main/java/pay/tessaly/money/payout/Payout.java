@@ -9,6 +9,7 @@ import pay.tessaly.base.Invariant;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Effects;
@@ -71,8 +72,12 @@ public final class Payout extends OneStepSaga {
         requester = origin.requester();
     }
 
-    /** The check and the reservation are one step on the shard that has the balance, so no two payouts share funds. */
-    public void start(Journal journal, boolean onHold, Effects effects) {
+    /**
+     * The check and the reservation are one step on the shard that has the balance, so no two payouts share funds.
+     *
+     * @param elsewhere {@link Holdings#NONE} if there is no gateway to choose
+     */
+    public void start(Journal journal, boolean onHold, Holdings elsewhere, Effects effects) {
         if (onHold) {
             phase = Phase.HELD;
             return;
@@ -81,6 +86,9 @@ public final class Payout extends OneStepSaga {
             phase = Phase.INSUFFICIENT_FUNDS;
             return;
         }
+        if (elsewhere.gateways() > 0) {
+            gateway = journal.gatewayFor(seller, currency, amount, elsewhere);
+        }
         reserve(journal);
         forEachOpenCall(effects::opened);
     }
@@ -88,12 +96,23 @@ public final class Payout extends OneStepSaga {
     public void reserve(Journal journal) {
         journal.post(
                 entry(EntryKind.PAYOUT_RESERVED, "").from(new Origin(GatewayNumber.BY_HASH, requester)), createdAtMs);
+        journal.gatewayFunds().setAside(gateway, currency, amount);
         step.open(createdAtMs);
+    }
+
+    /** Only while it is pending, after a restore: the lost cluster had asked that gateway for it. */
+    public void moveTo(GatewayNumber other, Journal journal) {
+        journal.gatewayFunds().setAside(gateway, currency, -amount);
+        gateway = other;
+        journal.gatewayFunds().setAside(gateway, currency, amount);
     }
 
     public boolean settle(Outcome outcome, Journal journal, long nowMs, Effects effects) {
         if (!step.settle(outcome, nowMs)) {
             return false;
+        }
+        if (!step.isOpen()) {
+            journal.gatewayFunds().setAside(gateway, currency, -amount);
         }
         if (step.hasSucceeded()) {
             phase = Phase.PAID;

@@ -94,13 +94,14 @@ public record PayoutBooks(Ledger shard) implements Books {
         shard.markReturned(key, amount, nowMs);
         post(
                 new Entry(
-                        EntryKind.PAYOUT_RETURNED,
-                        parent.owner(),
-                        fact.currency(),
-                        Split.whole(amount),
-                        "",
-                        parent.part(),
-                        fact.id()),
+                                EntryKind.PAYOUT_RETURNED,
+                                parent.owner(),
+                                fact.currency(),
+                                Split.whole(amount),
+                                "",
+                                parent.part(),
+                                fact.id())
+                        .at(gatewayOf(parent)),
                 nowMs);
         return fact.amount() - amount;
     }

@@ -18,13 +18,19 @@ public record Origin(GatewayNumber gateway, Requester requester) {
         return new Origin(GatewayNumber.BY_HASH, Requester.of(key, ""));
     }
 
+    public boolean isUnknown() {
+        return !gateway.isRecorded()
+                && requester.key().isEmpty()
+                && requester.actor().isEmpty();
+    }
+
     /** What a cluster may send, or a shard may keep, at this level. */
     public Origin readableAt(FeatureLevel level) {
         return level.atLeast(FeatureLevel.V0_5) ? this : UNKNOWN;
     }
 
     public Origin at(GatewayNumber other) {
-        return other.equals(gateway) ? this : new Origin(other, requester);
+        return other.number() == gateway.number() ? this : new Origin(other, requester);
     }
 
     public TaggedFields.Writer write(TaggedFields.Writer fields) {
@@ -42,7 +48,7 @@ public record Origin(GatewayNumber gateway, Requester requester) {
 
     /** For a released form that has no other tagged fields. It goes before an id, a currency or an enum's constant, which can't look like it. */
     public Encoder writeIfKnown(Encoder out) {
-        return write(TaggedFields.writeIfAny(out)).end();
+        return isUnknown() ? out : write(TaggedFields.writeIfAny(out)).end();
     }
 
     public static Origin readIfKnown(Decoder in) {

@@ -16,6 +16,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Funding;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
@@ -38,7 +39,7 @@ class FormsTest {
         shop.finish();
         shop.apply(new CheckoutCommand.AskRefund("c", "r", "s0", 100, new RefundNote("why", Metadata.NONE, ofRefund)));
         shop.finish();
-        shop.desk.apply(new LedgerCommand.PayOut("s0", "p", "USD", 5, ORIGIN));
+        shop.desk.apply(new LedgerCommand.PayOut("s0", "p", "USD", 5, ORIGIN, Holdings.NONE));
         shop.desk.restart();
         return (Payout) shop.desk.ledger().find("s0/p");
     }

@@ -22,6 +22,7 @@ import pay.tessaly.simulation.fault.StaleLeader;
 import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.finance.ClosedPeriods;
 import pay.tessaly.simulation.finance.FinanceTeam;
+import pay.tessaly.simulation.finance.TwoGateways;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.fuzz.BadRequests;
 import pay.tessaly.simulation.payments.Payments;
@@ -98,6 +99,14 @@ public final class Suites {
                             time -> Shape.small(time).withShards(1, time.any(List.of(1, 2, 3))),
                             Suites::finance),
                     60),
+            new Listed(
+                    new Suite(
+                            "two-gateways",
+                            time -> Shape.small(time).withShards(1, time.any(List.of(1, 2, 3))),
+                            world -> List.of(new Faults(world), new ReplicasAgree(world), new TwoGateways(world)),
+                            FeatureLevel.LATEST,
+                            World::addGateway),
+                    10),
             new Listed(
                     new Suite("elections", Suites::electionShape, world -> payments(world, 150, new Ambush(world))),
                     200),

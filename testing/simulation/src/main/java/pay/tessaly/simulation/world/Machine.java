@@ -23,6 +23,7 @@ import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.Handler;
@@ -155,7 +156,9 @@ public final class Machine {
             server = new Server(
                     config(consent),
                     host,
-                    reactor -> List.of(world.gateway().endpoint(this, loops.get(reactor))),
+                    reactor -> world.gateways().stream()
+                            .map(gateway -> gateway.endpoint(this, loops.get(reactor)))
+                            .toList(),
                     (reactor, _) -> world.receiver(loops.get(reactor)));
             consent.redeem(host, acceptDataLoss ? lossNames() : List.of());
             server.node().observeMessages(message -> started.spend(messageCostUs.applyAsLong(message)));
@@ -171,10 +174,19 @@ public final class Machine {
                 .toList();
     }
 
+    private ClusterSettings clusterSettings() {
+        List<String> addresses = IntStream.range(0, world.gateways().size())
+                .mapToObj(place -> "gateway-" + place)
+                .toList();
+        return addresses.size() == 1
+                ? ClusterSettings.NONE
+                : new GatewaySettings(addresses, world.shape().keyTtlMs(), false);
+    }
+
     private ServerConfig config(LossConsent consent) {
         return new ServerConfig(
                 new NodeConfig(
-                        member, world.seeds(), consent, world.shape().logSegmentBytes(), ClusterSettings.NONE, build),
+                        member, world.seeds(), consent, world.shape().logSegmentBytes(), clusterSettings(), build),
                 Client.ADMIN_KEY,
                 CardGateway.KEY,
                 new WebhookSecret(CardGateway.WEBHOOK_SECRET),

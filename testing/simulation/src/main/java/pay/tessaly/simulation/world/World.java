@@ -34,7 +34,7 @@ public final class World {
     private final Timeline time;
     private final Shape shape;
     private final Wires wires;
-    private final CardGateway gateway;
+    private final List<CardGateway> gateways = new ArrayList<>();
     private final MemoryStore store;
     private final Client client;
     private final List<Machine> machines = new ArrayList<>();
@@ -55,7 +55,7 @@ public final class World {
         this.time = time;
         this.shape = shape;
         wires = new Wires(time);
-        gateway = new CardGateway(this);
+        gateways.add(new CardGateway(this));
         store = new MemoryStore(time);
         client = new Client(this);
     }
@@ -222,8 +222,18 @@ public final class World {
         return wires;
     }
 
+    /** The first, which is the only one that the usual checks and faults know of. */
     public CardGateway gateway() {
-        return gateway;
+        return gateways.getFirst();
+    }
+
+    public List<CardGateway> gateways() {
+        return gateways;
+    }
+
+    /** Only before the founding. */
+    public void addGateway() {
+        gateways.add(new CardGateway(this));
     }
 
     public MemoryStore store() {

@@ -40,19 +40,24 @@ final class Shop {
     }
 
     Shop(FeatureLevel build) {
-        this(3, 1, 2, build);
+        this(3, 1, 2, build, _ -> {});
     }
 
     Shop(int nodes, int checkoutShards, int ledgerShards) {
-        this(nodes, checkoutShards, ledgerShards, FeatureLevel.LATEST);
+        this(nodes, checkoutShards, ledgerShards, FeatureLevel.LATEST, _ -> {});
     }
 
-    private Shop(int nodes, int checkoutShards, int ledgerShards, FeatureLevel build) {
+    static Shop withTwoGateways() {
+        return new Shop(3, 1, 2, FeatureLevel.LATEST, World::addGateway);
+    }
+
+    private Shop(int nodes, int checkoutShards, int ledgerShards, FeatureLevel build, Consumer<World> beforeFounding) {
         world = new World(
                 new Timeline(1, null),
                 new Shape(nodes, 0, 1, checkoutShards, ledgerShards, 20_000, 86_400_000, 0),
                 build);
         steps = new RestoreSteps(world);
+        beforeFounding.accept(world);
         world.found();
         world.endFaultyTime();
         world.gateway().setWeather(Weather.INSTANT);

@@ -1,0 +1,13 @@
+# payout-is-drawn-on-an-empty-gateway
+
+**Found by** a model-run trial of the product as a marketplace would use it.
+
+**How it showed.** With two gateways, one order of CHF 159.90 was captured at the first and paid out by the second, which then held -15990. A real provider would decline.
+
+**Cause.** A checkout's gateway was a hash of its id, and a payout's a hash of its seller.
+
+**Fix.** The commit that reserves a payout chooses a gateway that has the money, and saves it. [The decision](../payout-gateway.md) has the rule, and what it meant for restores and reconciliation.
+
+**Cost.** With several gateways, a client's payout first reads the other ledger shards. A payout that no one gateway covers can still overdraw one.
+
+**Test.** The suite `two-gateways`, `PayoutGatewayTest` and `GatewayChoiceTest`. Planted: `payout-goes-by-hash` and `payout-takes-anothers-money`.

@@ -1,0 +1,155 @@
+package pay.tessaly.money.journal;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * One ledger shard's slice of the clearing account at each of several gateways, less the payouts that are on their way. It
+ * chooses a payout's gateway, and decides nothing else. With one gateway it stays empty.
+ */
+public final class GatewayFunds implements Encodable {
+    private static final int RECORDS_PER_STEP = 2000;
+
+    /** Each is a read of the history. A refund, or a release of pending funds, often comes after the sale. */
+    private static final int ENTRIES_TO_LOOK_BACK = 8;
+
+    private final ShardHistory history;
+    private final Map<String, long[]> byCurrency = new TreeMap<>();
+
+    /** It is 0 until counting begins. From then on each entry counts as it is posted. */
+    private int gateways;
+
+    /** The entries between these two positions were posted before that, and have yet to be counted. */
+    private long oldFrom;
+
+    private long oldEnd;
+
+    GatewayFunds(ShardHistory history) {
+        this.history = history;
+    }
+
+    public boolean hasCountedAll() {
+        return gateways > 0 && oldFrom >= oldEnd;
+    }
+
+    /** Counts some more of the entries from before the first such call. */
+    public void countOld(int gatewayCount) {
+        if (gateways == 0) {
+            gateways = gatewayCount;
+            oldEnd = history.end();
+        }
+        int[] left = {RECORDS_PER_STEP};
+        history.scan(oldFrom, item -> {
+            if (item.position() < oldEnd && item.kind() == Stored.JOURNAL_ENTRY) {
+                count(PostedEntry.read(item.value()).entry());
+            }
+            oldFrom = item.next();
+            return --left[0] > 0 && oldFrom < oldEnd;
+        });
+        if (left[0] > 0) {
+            oldFrom = oldEnd;
+        }
+    }
+
+    void count(Entry entry) {
+        long change = gateways == 0 ? 0 : -entry.changeOf(Account.CLEARING);
+        if (change != 0) {
+            placeOf(entry, gateways).ifPresent(place -> add(entry.currency(), place, change));
+        }
+    }
+
+    /** Empty for a fee, bank transfer or break that names neither its gateway nor an owner. */
+    private static OptionalInt placeOf(Entry entry, int gateways) {
+        GatewayNumber gateway = entry.origin().gateway();
+        String owner = entry.checkout().isEmpty() ? entry.seller() : entry.checkout();
+        return owner.isEmpty() && !gateway.isRecorded()
+                ? OptionalInt.empty()
+                : OptionalInt.of(gateway.place(owner, gateways));
+    }
+
+    /** A payout sets its amount aside when it begins, and the opposite when it ends. */
+    public void setAside(GatewayNumber gateway, String currency, long amount) {
+        if (gateway.isRecorded()) {
+            add(currency, gateway.number() - 1, -amount);
+        }
+    }
+
+    private void add(String currency, int place, long amount) {
+        long[] known = byCurrency.getOrDefault(currency, new long[0]);
+        long[] held = place < known.length ? known : Arrays.copyOf(known, place + 1);
+        held[place] += amount;
+        byCurrency.put(currency, held);
+    }
+
+    public Holdings in(String currency) {
+        long[] held = byCurrency.get(currency);
+        return held == null
+                ? Holdings.NONE
+                : new Holdings(Arrays.stream(held).boxed().toList());
+    }
+
+    /**
+     * A gateway that has the amount, or else the one that has most. It prefers one where this shard's own slice has it, since
+     * no other shard counts on that at the same moment. Next it prefers that of the seller's latest sale, so as to leave other sellers' money where it is.
+     *
+     * @param elsewhere the other shards' slices as they lately were, with a number for every gateway
+     */
+    GatewayNumber choose(SellerAccounts seller, long amount, Holdings elsewhere) {
+        int count = elsewhere.gateways();
+        Holdings own = in(seller.currency());
+        Holdings all = own.plus(elsewhere);
+        Entry sale = latestSale(seller);
+        int home = sale == null ? -1 : placeOf(sale, count).orElse(-1);
+        int chosen = IntStream.range(0, count)
+                .boxed()
+                .max(Comparator.<Integer, Boolean>comparing(place -> all.at(place) >= amount)
+                        .thenComparing(place -> all.at(place) >= amount && own.at(place) >= amount)
+                        .thenComparing(place -> all.at(place) >= amount && place == home)
+                        .thenComparingLong(all::at)
+                        .thenComparing(place -> place == home))
+                .orElseThrow();
+        return GatewayNumber.at(chosen, count);
+    }
+
+    private @Nullable Entry latestSale(SellerAccounts seller) {
+        long position = seller.lastPosition();
+        for (long left = Math.min(seller.entries(), ENTRIES_TO_LOOK_BACK); left > 0; left--) {
+            PostedEntry posted = PlacedEntry.at(history, position).posted();
+            if (posted.entry().kind() == EntryKind.SALE) {
+                return posted.entry();
+            }
+            position -= posted.backBytes();
+        }
+        return null;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.number(gateways).number(oldFrom).number(oldEnd);
+        out.list(byCurrency.keySet(), (currency, to) -> in(currency).write(to.text(currency)));
+    }
+
+    public void load(Decoder in) {
+        gateways = in.count();
+        oldFrom = in.number();
+        oldEnd = in.number();
+        for (int left = in.count(); left > 0; left--) {
+            byCurrency.put(
+                    in.text(),
+                    Holdings.read(in).byPlace().stream()
+                            .mapToLong(Long::longValue)
+                            .toArray());
+        }
+    }
+}

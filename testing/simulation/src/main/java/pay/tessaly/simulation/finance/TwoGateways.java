@@ -1,0 +1,112 @@
+package pay.tessaly.simulation.finance;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Each seller sells at one of two gateways only, with no fee, and is paid by requests and by runs. So there is always a gateway
+ * that has a payout's money, and the last run leaves no room for one wrong choice.
+ */
+public final class TwoGateways implements Scenario {
+    private static final int SELLERS = 8;
+
+    private final World world;
+    private final Timeline time;
+    private int ids;
+    private int open;
+
+    public TwoGateways(World world) {
+        this.world = world;
+        time = world.time();
+        time.repeat(200, world::isFaulty, this::sell);
+        time.repeat(700, world::isFaulty, this::payOut);
+        time.repeat(
+                3000, world::isFaulty, () -> finish("/v1/payout-runs/r" + ids++, "{'currency':'USD','minimum':500}"));
+    }
+
+    private void sell() {
+        int seller = time.random().nextInt(SELLERS);
+        String id;
+        do {
+            id = "c" + ids++;
+        } while (GatewayNumber.BY_HASH.place(id, 2) != seller % 2);
+        finish(
+                "/v1/checkouts/" + id,
+                "{'shopper':'u','currency':'USD','payment_method':'tok','legs':[{'seller':'g%d','amount':%d}]}"
+                        .formatted(seller, time.between(30, 5000)));
+    }
+
+    private void payOut() {
+        finish(
+                "/v1/sellers/g" + time.random().nextInt(SELLERS) + "/payouts/p" + ids++,
+                "{'currency':'USD','amount':" + time.between(10, 2000) + '}');
+    }
+
+    /** Repeats the request until its answer is final. Single quotes stand for double ones. */
+    private void finish(String path, String json) {
+        open++;
+        Consumer<Reply> then = reply -> {
+            Violation.unless(reply.isSuccess(), "a call failed: %s", reply);
+            time.afterMs(300, () -> {
+                open--;
+                if (reply.status() != 200) {
+                    finish(path, json);
+                }
+            });
+        };
+        world.client().insist("PUT", path, json.replace('\'', '"'), then);
+    }
+
+    @Override
+    public String unfinished() {
+        return open == 0 ? "" : open + " sales, payouts or runs are open";
+    }
+
+    @Override
+    public void inspect() {
+        finish("/v1/payout-runs/last", "{'currency':'USD','minimum':0}");
+        Violation.unless(time.passUntil(() -> open == 0, 60_000), "the last run never ends");
+        time.passMs(30_000);
+        JsonNode status = world.client().get("/v1/reconciliation");
+        Violation.unless(
+                status.path("open_breaks").asInt() == 0
+                        && status.path("totals_match").asBoolean(),
+                "the books don't agree with the gateways: %s",
+                status);
+    }
+
+    @Override
+    public void audit() {
+        Set<String> paid = new HashSet<>();
+        for (int place = 0; place < 2; place++) {
+            Map<String, Long> heldFor = new HashMap<>();
+            for (OperationRecord made : world.gateways().get(place).operations()) {
+                if (made.status() == OperationStatus.SUCCEEDED && made.type() == OperationType.CAPTURE) {
+                    heldFor.merge(made.seller(), made.amount(), Long::sum);
+                } else if (made.status() == OperationStatus.SUCCEEDED && made.type() == OperationType.PAYOUT) {
+                    heldFor.merge(made.seller(), -made.amount(), Long::sum);
+                    Violation.unless(paid.add(made.seller() + '/' + made.payout()), "paid twice: %s", made);
+                    time.count("payouts at gateway " + (place + 1), 1);
+                }
+            }
+            Violation.unless(
+                    heldFor.values().stream().allMatch(amount -> amount >= 0),
+                    "gateway %d paid out money that it never held: %s",
+                    place + 1,
+                    heldFor);
+        }
+    }
+}

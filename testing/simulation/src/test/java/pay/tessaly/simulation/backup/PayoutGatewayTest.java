@@ -1,0 +1,126 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.simulation.world.CardGateway;
+
+/** A payout goes to a gateway that has the money, which a restored cluster would choose otherwise. */
+class PayoutGatewayTest {
+    /** The gateway that the seller hashes to. */
+    private static final int USUAL = GatewayNumber.BY_HASH.place("a", 2);
+
+    private static final int OTHER = 1 - USUAL;
+
+    private final Shop shop = Shop.withTwoGateways();
+    private int orders;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/sim/payout-returns", "/sim/failures"})
+    void whatComesBackIsBookedAtThePayoutsOwnGateway(String control) {
+        sellAt(OTHER, "a");
+        assertThat(shop.payOut("a", "p", 5).text("status")).isEqualTo("paid");
+        gateway(OTHER)
+                .control(
+                        "POST",
+                        control,
+                        "{\"operation\": \"" + payoutsAt(OTHER).getFirst().id() + "\"}");
+        shop.assertBooksAgree();
+
+        assertThat(shop.payable("a")).isEqualTo(1000);
+        assertThat(shop.world
+                        .client()
+                        .get("/v1/reconciliation")
+                        .at("/feeds/" + OTHER + "/balances/0/amount")
+                        .asLong())
+                .isEqualTo(1000);
+        assertThat(shop.payOut("a", "again", 5).text("status")).isEqualTo("paid");
+        assertThat(payoutsAt(USUAL)).isEmpty();
+    }
+
+    @Test
+    void oneThatNeedsBothItsSalesGoesWhereOtherSellersLeaveEnough() {
+        sellAt(USUAL, "a");
+        sellAt(OTHER, "a");
+        sellAt(USUAL, "a");
+        IntStream.range(0, 8).forEach(seller -> sellAt(OTHER, "s" + seller));
+        shop.call("PUT", "/v1/sellers/a/payouts/p?wait=5", "{\"currency\": \"USD\", \"amount\": 3000}");
+
+        assertThat(payoutsAt(OTHER)).map(OperationRecord::amount).containsExactly(3000L);
+    }
+
+    /** A pending payout has no row, so only a search shows it. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, false, false",
+        "true, true, false",
+        "true, true, true",
+        "false, false, false",
+        "false, true, false"
+    })
+    void aRestoredClusterPaysNoSecondTimeAtAnotherGateway(boolean isPending, boolean isLate, boolean byRun) {
+        sellAt(USUAL, "a");
+        shop.backUp();
+        sellAt(OTHER, "b");
+        sellAt(OTHER, "b");
+        sellAt(OTHER, "a");
+        if (isPending) {
+            gateway(OTHER)
+                    .setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 200000, \"p99\": 200000}}"));
+        }
+        shop.payOut("a", "run-monday", 1);
+        assertThat(payoutsAt(OTHER)).hasSize(1);
+        shop.restoreAndPromote();
+        if (isLate) {
+            shop.steps.resume("{}");
+            assertThat(shop.call("DELETE", "/v1/restore", "").status()).isEqualTo(200);
+        }
+
+        if (byRun) {
+            shop.call("PUT", "/v1/payout-runs/monday", "{\"currency\": \"USD\", \"minimum\": 0}");
+        } else {
+            shop.payOut("a", "run-monday", 1);
+        }
+        if (!isLate) {
+            shop.steps.resume("{}");
+        }
+        shop.world.time().passMs(isPending ? 220_000 : 30_000);
+
+        assertThat(shop.call("GET", "/v1/sellers/a/payouts/run-monday", "").text("status"))
+                .isEqualTo("paid");
+        assertThat(payoutsAt(USUAL)).isEmpty();
+        assertThat(payoutsAt(OTHER)).hasSize(1);
+        assertThat(shop.world
+                        .client()
+                        .get("/v1/reconciliation/breaks?status=open")
+                        .toString())
+                .doesNotContain("payout");
+    }
+
+    private void sellAt(int place, String seller) {
+        String id;
+        do {
+            id = "c" + orders++;
+        } while (GatewayNumber.BY_HASH.place(id, 2) != place);
+        shop.sell(id, seller);
+    }
+
+    private CardGateway gateway(int place) {
+        return shop.world.gateways().get(place);
+    }
+
+    private List<OperationRecord> payoutsAt(int place) {
+        return gateway(place).operations().stream()
+                .filter(each -> each.type() == OperationType.PAYOUT)
+                .toList();
+    }
+}
