@@ -83,7 +83,7 @@ final class FailureCourier implements Matching.OtherShards {
                     .map(this::noticeOf)
                     .toList();
         }
-        if (!untold.isEmpty()) {
+        if (!untold.isEmpty() || (hasResumed && state.hasInheritedFailures())) {
             untold = untold.stream()
                     .filter(notice -> !deliver(
                             notice, ShardKinds.CHECKOUT, notice.failure().id()))

@@ -64,13 +64,14 @@ public record ReconciliationPart(Reconciliation state) implements Part, Splittin
     /** The child gets all of the progress, and each side then drops the rows and records that aren't its own. */
     @Override
     public void give(HashSlice given, Encoder out) {
-        state.announceGiven(given);
+        state.handOverFailures(given, out);
         state.breaks().handOver(given, out);
         out.bytes(state.progress().rest());
     }
 
     @Override
     public void take(Decoder in, FeatureLevel written, CopiedPositions positions) {
+        state.takeOverFailures(in, written);
         state.breaks().takeOver(in);
         state.takeOver(Matching.translate(in.nested(), new pay.tessaly.engine.extension.CopiedPositions() {
             @Override

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -44,6 +46,10 @@ public final class Reconciliation implements Encodable {
     private final Sums atGateway = new Sums();
     private final Sums inLedger = new Sums();
     private final Map<Integer, Position> positions = new TreeMap<>();
+
+    /** By key, the failures that were waiting for their events when a parent gave their checkouts to this shard. */
+    private final Map<String, LateFact> inheritedFailures = new TreeMap<>();
+
     private FeatureLevel level = FeatureLevel.V0_2;
     private boolean needsMending;
     private long matched;
@@ -91,6 +97,8 @@ public final class Reconciliation implements Encodable {
                             .filter(fact -> books.ownership().owns(fact.booked().subject()))
                             .forEach(fact -> announceIfWaiting(fact, nowMs));
                 }
+                inheritedFailures.values().forEach(fact -> announceIfWaiting(fact, nowMs));
+                inheritedFailures.clear();
                 history.append(Stored.LATE_FACT_INDEX, TOLD_KEY, out -> out.number(count));
                 yield Verdict.OK;
             }
@@ -284,7 +292,9 @@ public final class Reconciliation implements Encodable {
             record(fact, parent, seller, mayWait, nowMs);
         } else {
             LateFact unposted = LateFact.read(listed.value());
-            if (unposted.isSilent() && !(mayWait && unposted.shard() == shard && unposted.number() > factsTold())) {
+            boolean isUntold = inheritedFailures.containsKey(listed.key())
+                    || (unposted.shard() == shard && unposted.number() > factsTold());
+            if (unposted.isSilent() && !(mayWait && isUntold)) {
                 announce(listed.key(), unposted, seller, nowMs);
             }
         }
@@ -303,13 +313,32 @@ public final class Reconciliation implements Encodable {
         }
     }
 
-    /** At a split, in the parent. The child wouldn't know that these wait. */
-    public void announceGiven(HashSlice given) {
-        if (keepsDeclines() && failures.mayAwaitSagas()) {
-            lateFacts(factsTold(), Integer.MAX_VALUE).stream()
-                    .filter(fact -> given.contains(fact.booked().subject()))
-                    .forEach(fact -> announceIfWaiting(fact, fact.bookedAtMs()));
+    /** At a split, in the parent: the failures whose events still wait. Below V0_5 a child can't take them, so they get their events now. */
+    public void handOverFailures(HashSlice given, Encoder out) {
+        Predicate<LateFact> isGiven = fact -> given.contains(fact.booked().subject());
+        List<LateFact> waiting = keepsDeclines() && failures.mayAwaitSagas()
+                ? Stream.concat(inheritedFailures.values().stream(), lateFacts(factsTold(), Integer.MAX_VALUE).stream())
+                        .filter(isGiven.and(LateFact::isSilent))
+                        .toList()
+                : List.of();
+        if (level.atLeast(FeatureLevel.V0_5)) {
+            out.list(waiting, LateFact::write);
+            inheritedFailures.values().removeIf(isGiven);
+        } else {
+            waiting.forEach(fact -> announceIfWaiting(fact, fact.bookedAtMs()));
         }
+    }
+
+    public void takeOverFailures(Decoder in, FeatureLevel written) {
+        if (written.atLeast(FeatureLevel.V0_5)) {
+            in.list(LateFact::read)
+                    .forEach(fact -> inheritedFailures.put(LateFact.key(fact.booked(), 0, written), fact));
+        }
+    }
+
+    /** Whether a {@link ReconcileCommand.Told} is due, though this shard may have booked nothing itself. */
+    public boolean hasInheritedFailures() {
+        return !inheritedFailures.isEmpty();
     }
 
     private void announceIfWaiting(LateFact fact, long nowMs) {
@@ -513,6 +542,9 @@ public final class Reconciliation implements Encodable {
         if (level.atLeast(FeatureLevel.V0_4)) {
             out.flag(needsMending);
         }
+        if (level.atLeast(FeatureLevel.V0_5)) {
+            out.list(inheritedFailures.values(), LateFact::write);
+        }
     }
 
     public void load(Decoder in) {
@@ -527,5 +559,6 @@ public final class Reconciliation implements Encodable {
             positions.put(in.count(), Position.read(in));
         }
         needsMending = level.atLeast(FeatureLevel.V0_4) && in.flag();
+        takeOverFailures(in, level);
     }
 }

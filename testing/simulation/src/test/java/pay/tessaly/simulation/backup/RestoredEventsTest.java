@@ -3,11 +3,11 @@ package pay.tessaly.simulation.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -91,18 +91,28 @@ class RestoredEventsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aSplitBeforeTheResumeLeavesEachOneEvent(boolean areSentAgain) {
-        List<String> types = typesAfterSplit(areSentAgain);
-
-        assertThat(types).filteredOn("capture.failed"::equals).hasSize(SPLIT_SALES);
+        assertThat(eventsAfterSplit(areSentAgain))
+                .map(event -> event.path("type").asString())
+                .filteredOn("capture.failed"::equals)
+                .hasSize(SPLIT_SALES);
     }
 
     @Test
-    @ExpectedToFail(value = "restored-refund-returns-before-it-succeeds", withExceptions = AssertionError.class)
     void whichComesAfterItsSale() {
-        assertThat(typesAfterSplit(true).getFirst()).isEqualTo("checkout.completed");
+        List<JsonNode> events = eventsAfterSplit(true);
+
+        for (int sale = 0; sale < SPLIT_SALES; sale++) {
+            String id = "c" + sale;
+            assertThat(events)
+                    .filteredOn(event -> Stream.of("/data/id", "/data/checkout")
+                            .anyMatch(field -> event.at(field).asString("").equals(id)))
+                    .map(event -> event.path("type").asString())
+                    .filteredOn(type -> !type.startsWith("break."))
+                    .containsExactly("checkout.completed", "capture.failed");
+        }
     }
 
-    private static List<String> typesAfterSplit(boolean areSentAgain) {
+    private static List<JsonNode> eventsAfterSplit(boolean areSentAgain) {
         Shop shop = new Shop();
         shop.backUp();
         for (int sale = 0; sale < SPLIT_SALES; sale++) {
@@ -120,7 +130,7 @@ class RestoredEventsTest {
         }
         shop.steps.resume("{}");
         shop.world.time().passMs(20_000);
-        return story(shop).stream().map(each -> each.split(" ", -1)[0]).toList();
+        return events(shop);
     }
 
     private static List<String> lose(Shop shop, OperationType failed, boolean isSaleInBackup) {
