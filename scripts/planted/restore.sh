@@ -9,7 +9,7 @@ plant lost-cursor promotion api/Cursor 'survives.test(this, point)' true
 plant reversal-before-void faults gateway/InFlightCall 'dispatcher.waitsForVoid(call.ref())' false
 plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
 plant no-search-first lost-history payments/ResentPayments 'RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE' true
-plant give-up-while-searching resend leader/CheckoutLeader 'recovery.isLookingUp(id)' false
+plant give-up-while-searching resend leader/CheckoutLeader 'calls::isLookingUp' '_ -> false'
 plant send-open-transfer promotion recovery/HeldCalls '.placement()).hasResumed();' '.placement()) != RecoveryStage.STANDBY;'
 plant replay-unshown promotion payments/ResentPayments 'if (!stage.hasResumed())' 'if (false)'
 plant lose-late-fact lost-history backup/LostPayments 'new ReconcileCommand.TakeBack(row, parent)' 'new ReconcileCommand.BookRow(row)'

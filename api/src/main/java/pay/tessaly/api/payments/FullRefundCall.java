@@ -64,11 +64,12 @@ public final class FullRefundCall {
                         },
                         saved -> Notes.isSaved(
                                 note, FullRefund.Shown.read(saved).refund().note()),
-                        () -> resent.write(
-                                exchange,
-                                shard(),
-                                new CheckoutCommand.RefundAll(checkout, id, seller, note),
-                                this::onSaved));
+                        () -> resent.ifNeeded(exchange)
+                                .write(
+                                        exchange,
+                                        shard(),
+                                        new CheckoutCommand.RefundAll(checkout, id, seller, note),
+                                        this::onSaved));
     }
 
     private void read() {

@@ -40,13 +40,18 @@ import pay.tessaly.money.saga.Verdict;
  * allow may have failed in the lost history and been made under another id, and one that they would fail may have been made.
  * So an id that they lack is first searched for at the gateway, and nothing is saved unless its terms agree.
  */
-public record ResentPayments(Function<Reactor, Gateway> gateways) {
+public record ResentPayments(Function<Reactor, Gateway> gateways) implements PaymentWrites {
     private static final long SEARCH_AGAIN_MS = 1000;
 
     /** Afterwards every new payment is searched for, and repeats would swamp a slow gateway. */
     private static final int SEARCHES_BEFORE_RESUME = 4;
 
-    /** Like {@link Exchange#write}. */
+    /** This, until the restore is finished. */
+    PaymentWrites ifNeeded(Exchange exchange) {
+        return RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE ? DIRECT : this;
+    }
+
+    @Override
     public void write(Exchange exchange, Shard shard, CheckoutCommand.Submit submit, Consumer<Decoder> then) {
         Order order = submit.order();
         Runnable asNew = () -> exchange.write(shard, submit, then);
@@ -63,7 +68,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
                 }));
     }
 
-    /** Like {@link Exchange#write}. */
+    @Override
     public void write(Exchange exchange, Shard shard, Transfer transfer, Consumer<Decoder> then) {
         OperationRef ref = transfer.firstAttempt();
         Runnable asNew = () -> exchange.write(shard, transfer, then);
@@ -89,7 +94,8 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
                 () -> search(exchange, ref, shown -> hasTermsOf(transfer, shown), ifUntraced, ifShown));
     }
 
-    /** Like {@link Exchange#write}. What remains may have grown since, so its trace is that of its parts. */
+    /** What remains may have grown since, so its trace is that of its parts. */
+    @Override
     public void write(Exchange exchange, Shard shard, CheckoutCommand.RefundAll all, Consumer<Decoder> then) {
         Runnable asNew = () -> exchange.write(shard, all, then);
         ifUnknown(exchange, shard, find(FullRefund.key(all.checkout(), all.id())), asNew, () -> {
@@ -164,10 +170,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) {
 
     private static void ifUnknown(
             Exchange exchange, Shard shard, Encodable find, Runnable ifKnown, Runnable ifUnknown) {
-        if (RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE) {
-            ifKnown.run();
-            return;
-        }
+
         exchange.reactor()
                 .router()
                 .read(

@@ -115,12 +115,12 @@ final class SagaCall<S extends Saga> {
     }
 
     void write(CheckoutCommand.Submit submit, ResentPayments resent) {
-        resent.write(exchange, shard, submit, this::onSaga);
+        resent.ifNeeded(exchange).write(exchange, shard, submit, this::onSaga);
         trace();
     }
 
     void write(Transfer transfer, ResentPayments resent) {
-        resent.write(exchange, shard, transfer, this::onSaga);
+        resent.ifNeeded(exchange).write(exchange, shard, transfer, this::onSaga);
         trace();
     }
 

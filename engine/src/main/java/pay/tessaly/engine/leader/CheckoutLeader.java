@@ -57,15 +57,15 @@ public final class CheckoutLeader extends SagaLeader {
     public CheckoutLeader(ShardContext context, Leader leader, Orchestrator orchestrator, LaterSearches laterSearches) {
         super(context, leader, orchestrator);
         this.orchestrator = orchestrator;
-        screen = new CheckoutScreen(context, orchestrator, recovery);
-        inspector = new Inspector(orchestrator, dispatcher, recovery, context.history());
+        screen = new CheckoutScreen(context, orchestrator, calls);
+        inspector = new Inspector(orchestrator, dispatcher, calls, context.history());
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, laterSearches, dispatcher);
 
         relay = new OutboxRelay(context, leader, orchestrator.outbox(), this);
-        shoppers = WaitingShoppers.attach(orchestrator, dispatcher, this::isBeingLookedUp);
+        shoppers = WaitingShoppers.attach(orchestrator, dispatcher, calls::isLookingUp);
         expiry = new CheckoutExpiry(
-                context.reactor().loop(), leader, orchestrator, shoppers, this::isBeingLookedUp, admission::takeSpare);
+                context.reactor().loop(), leader, orchestrator, shoppers, calls::isLookingUp, admission::takeSpare);
         steps = new StepSampler(
                 context.scheduler().meters().steps(), context.reactor().loop()::nowMs);
         stopMeasuring = context.scheduler().meters().watch(this::measure);
@@ -257,7 +257,7 @@ public final class CheckoutLeader extends SagaLeader {
         switch (earlyCaptures.opened((Checkout) checkout)) {
             case UNDER_WAY -> {}
             case UNUSED -> checkout.forEachOpenCall(this::opened);
-            case MAY_BE_USED -> checkout.forEachOpenCall(recovery == null ? dispatcher::resume : recovery::inherit);
+            case MAY_BE_USED -> checkout.forEachOpenCall(calls::resume);
         }
     }
 
@@ -279,10 +279,6 @@ public final class CheckoutLeader extends SagaLeader {
         relay.pushSoon();
 
         expiry.tick();
-    }
-
-    private boolean isBeingLookedUp(String id) {
-        return recovery != null && recovery.isLookingUp(id);
     }
 
     @Override

@@ -2,7 +2,7 @@ package pay.tessaly.engine.leader;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.engine.recovery.Recovery;
+import pay.tessaly.engine.gateway.Calls;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -17,15 +17,15 @@ import pay.tessaly.money.saga.Verdict;
 final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
     private final Orchestrator orchestrator;
 
-    CheckoutScreen(ShardContext context, Orchestrator orchestrator, @Nullable Recovery recovery) {
-        super(context, orchestrator, recovery);
+    CheckoutScreen(ShardContext context, Orchestrator orchestrator, Calls calls) {
+        super(context, orchestrator, calls);
         this.orchestrator = orchestrator;
     }
 
     @Override
     @Nullable
     Answer refusalByRules(CheckoutCommand command) {
-        Answer waiting = recovery == null ? null : recovery.refusal(command);
+        Answer waiting = calls.refusal(command);
         if (waiting != null) {
             return waiting;
         }

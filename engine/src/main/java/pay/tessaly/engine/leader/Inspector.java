@@ -10,14 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.CallDispatcher;
+import pay.tessaly.engine.gateway.Calls;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.WaitRank;
-import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.reconcile.LateFact;
@@ -33,14 +32,14 @@ public final class Inspector {
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
-    private final @Nullable Recovery recovery;
+    private final Calls calls;
     private final ShardHistory history;
 
     /** Only their ids, since refunds and chargebacks go on changing them. */
     private final ArrayDeque<String> finished = new ArrayDeque<>();
 
-    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, @Nullable Recovery recovery, ShardHistory history) {
-        this.recovery = recovery;
+    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, Calls calls, ShardHistory history) {
+        this.calls = calls;
         this.history = history;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
@@ -115,12 +114,10 @@ public final class Inspector {
     }
 
     private Stream<Checkout> heldByRestore() {
-        return recovery == null
-                ? Stream.empty()
-                : recovery.heldCheckouts()
-                        .filter(orchestrator.ownership()::owns)
-                        .map(this::current)
-                        .filter(each -> !each.isFinal());
+        return calls.heldCheckouts()
+                .filter(orchestrator.ownership()::owns)
+                .map(this::current)
+                .filter(each -> !each.isFinal());
     }
 
     private Checkout current(String id) {

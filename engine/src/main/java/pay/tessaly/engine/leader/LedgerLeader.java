@@ -41,7 +41,7 @@ public final class LedgerLeader extends SagaLeader {
         this.ledger = ledger;
         duties = backOffice.start(leader, this::takeSpareForRun);
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
-        screen = new LedgerScreen(context, ledger, recovery, releases);
+        screen = new LedgerScreen(context, ledger, calls, releases);
         stopMeasuring = context.scheduler().meters().watch(releases::measure);
         if (recovery != null) {
             recovery.searchForRuns(ledger, this::askHome);

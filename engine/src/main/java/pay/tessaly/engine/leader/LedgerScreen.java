@@ -2,7 +2,7 @@ package pay.tessaly.engine.leader;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.engine.recovery.Recovery;
+import pay.tessaly.engine.gateway.Calls;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Saga;
@@ -12,8 +12,8 @@ final class LedgerScreen extends SagaScreen<LedgerCommand> {
     private final Ledger ledger;
     private final TimedReleases releases;
 
-    LedgerScreen(ShardContext context, Ledger ledger, @Nullable Recovery recovery, TimedReleases releases) {
-        super(context, ledger, recovery);
+    LedgerScreen(ShardContext context, Ledger ledger, Calls calls, TimedReleases releases) {
+        super(context, ledger, calls);
         this.ledger = ledger;
         this.releases = releases;
     }
@@ -23,11 +23,10 @@ final class LedgerScreen extends SagaScreen<LedgerCommand> {
     Answer refusalByRules(LedgerCommand command) {
         return switch (command) {
             case LedgerCommand.PayOut payOut -> {
-                Answer inDoubt = recovery == null ? null : recovery.refusal(payOut);
+                Answer inDoubt = calls.refusal(payOut);
                 yield inDoubt != null ? inDoubt : refusalIfPaused(keyOf(payOut));
             }
-            case LedgerCommand.BookPayOut(LedgerCommand.PayOut payOut, String _) ->
-                recovery == null ? null : recovery.refusal(payOut);
+            case LedgerCommand.BookPayOut(LedgerCommand.PayOut payOut, String _) -> calls.refusal(payOut);
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
                 sendsNothing(payOut) ? null : refusalIfPaused(keyOf(payOut));
             case LedgerCommand.Release _ ->

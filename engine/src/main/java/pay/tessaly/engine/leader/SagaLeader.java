@@ -12,6 +12,7 @@ import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.CallDispatcher;
+import pay.tessaly.engine.gateway.Calls;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.metrics.StepMeters;
 import pay.tessaly.engine.part.SagaDuty;
@@ -39,7 +40,11 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     private final SagaStateMachine sagas;
     final ShardAdmission admission;
     final CallDispatcher dispatcher;
+    final Calls calls;
+
+    /** Only for the steps of a restore. Payments know it as {@link #calls}. */
     final @Nullable Recovery recovery;
+
     final Watches watches;
     private final StepMeters.Commits commits;
     private boolean ended;
@@ -69,8 +74,8 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 command -> reactor.router().write(context.shard().id(), command, _ -> {}));
         recovery = Recovery.ifNeeded(
                 reactor, leader, sagas, dispatcher, context.scheduler().gateway(), context.feed());
-        Consumer<GatewayCall> inherit = recovery == null ? dispatcher::inherit : recovery::inherit;
-        sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(inherit));
+        calls = recovery == null ? new Calls.Direct(dispatcher) : recovery;
+        sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(calls::inherit));
     }
 
     Decision take(Callback callback) {
@@ -130,9 +135,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
 
     void read(Query query, Consumer<Answer> reply) {
         if (query instanceof Query.Find find) {
-            Answer doubt = find.until() == Query.Until.KNOWN && recovery != null
-                    ? recovery.refusalUnlessKnown(find.key())
-                    : null;
+            Answer doubt = find.until() == Query.Until.KNOWN ? calls.refusalUnlessKnown(find.key()) : null;
             if (doubt == null) {
                 watches.answer(find, reply);
             } else {
@@ -157,11 +160,11 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
             case Instruction.Settle(ManualSettlement asked) ->
                 asked.carryOut(sagas, dispatcher, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
             case Instruction.Brief(Briefing briefing) -> {
-                dispatcher.briefings().take(briefing, recovery != null);
+                dispatcher.briefings().take(briefing, calls.followsLostCluster());
                 reply.accept(OK);
             }
             case Instruction.Refused(Briefing.Refusal refusal) -> {
-                dispatcher.briefings().take(refusal, recovery != null);
+                dispatcher.briefings().take(refusal, calls.followsLostCluster());
                 reply.accept(OK);
             }
             case Instruction.Trace(String key, String traceId) -> {
@@ -194,25 +197,17 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     void capturesOpened(Saga checkout) {}
 
     void opened(GatewayCall call) {
-        if (recovery == null) {
-            dispatcher.start(call);
-        } else {
-            recovery.start(call);
-        }
+        calls.start(call);
     }
 
     private void outdated(OperationRef ref) {
         dispatcher.withdraw(ref);
-        if (recovery != null) {
-            recovery.outdated(ref);
-        }
+        calls.outdated(ref);
     }
 
     private void settled(OperationRef ref) {
         dispatcher.settled(ref);
-        if (recovery != null) {
-            recovery.settled(ref);
-        }
+        calls.settled(ref);
     }
 
     void changed(Saga saga) {
@@ -220,9 +215,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         if (saga.isFinal()) {
             context.scheduler().meters().finished(saga);
         }
-        if (recovery != null) {
-            recovery.changed(saga);
-        }
+        calls.changed(saga);
     }
 
     @Override
@@ -234,9 +227,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     public void tick() {
         watches.expire();
         barrier.tick();
-        if (recovery != null) {
-            recovery.tick();
-        }
+        calls.tick();
     }
 
     @Override
@@ -246,9 +237,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 briefing -> tellSuccessor(new Instruction.Brief(briefing)),
                 refusal -> tellSuccessor(new Instruction.Refused(refusal)),
                 context.lastAnswers());
-        if (recovery != null) {
-            recovery.end();
-        }
+        calls.end();
         watches.end();
     }
 

@@ -3,9 +3,9 @@ package pay.tessaly.engine.leader;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
+import pay.tessaly.engine.gateway.Calls;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.part.ShardLeader;
-import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.engine.shard.Intake;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.SagaStateMachine;
@@ -16,15 +16,15 @@ import pay.tessaly.money.saga.SagaStateMachine;
  */
 abstract class SagaScreen<C extends Command> {
     final View view;
-    final @Nullable Recovery recovery;
+    final Calls calls;
     private final ShardContext context;
     private final SagaStateMachine sagas;
 
-    SagaScreen(ShardContext context, SagaStateMachine sagas, @Nullable Recovery recovery) {
+    SagaScreen(ShardContext context, SagaStateMachine sagas, Calls calls) {
         view = context.reactor().view();
         this.context = context;
         this.sagas = sagas;
-        this.recovery = recovery;
+        this.calls = calls;
     }
 
     /** The answer to a command that may not be committed now, or null. */
@@ -47,6 +47,6 @@ abstract class SagaScreen<C extends Command> {
 
     /** Whether payments that the gateway has shown get past the pause, and need no room. None can be sent meanwhile. */
     final boolean isReplaying() {
-        return recovery != null && recovery.isReplaying();
+        return calls.isReplaying();
     }
 }

@@ -13,6 +13,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.CallDispatcher;
+import pay.tessaly.engine.gateway.Calls;
 import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.money.checkout.Checkout;
@@ -35,7 +36,7 @@ import pay.tessaly.money.saga.Verdict;
  * Stands between a leader's sagas and its {@link CallDispatcher} in a restored cluster, and exists in no other. A restored
  * cluster decides nothing again: the calls of {@link DoubtedCheckouts} are ignored, and all others are {@link HeldCalls}.
  */
-public final class Recovery {
+public final class Recovery implements Calls {
     private static final int MAX_DOUBTED = 5000;
 
     private final Reactor reactor;
@@ -107,7 +108,8 @@ public final class Recovery {
         }
     }
 
-    /** Takes on a call that has just been committed. A refund that the gateway has paid is settled in the same command. */
+    /** A refund that the gateway has paid is settled in the same command. */
+    @Override
     public void start(GatewayCall call) {
         OperationRef ref = call.ref();
         if (HeldCalls.isTransfer(ref)) {
@@ -130,24 +132,23 @@ public final class Recovery {
         }
     }
 
-    /** A node of release 0.3 passes an order on without searching for it. */
     private boolean isFirstCallOfUntraced(OperationRef ref) {
         return ref.kind() == Kind.AUTHORIZATION && ref.attempt() == 1 && stage() == RecoveryStage.SEARCHING;
     }
 
-    /** Takes on a call that an earlier leader may have sent. */
+    @Override
     public void inherit(GatewayCall call) {
         if (HeldCalls.isTransfer(call.ref()) || !isLookingUp(call.ref().owner())) {
             held.add(call, true);
         }
     }
 
-    /** Whether the lost cluster may have taken the checkout further. It is then being looked up, and nothing may change it. */
+    @Override
     public boolean isLookingUp(String checkout) {
         return doubted != null && doubted.isLookingUp(checkout);
     }
 
-    /** The answer to a client's command that mustn't be committed now, or null. */
+    @Override
     public @Nullable Answer refusal(CheckoutCommand command) {
         return switch (command) {
             case CheckoutCommand.Submit submit
@@ -177,14 +178,14 @@ public final class Recovery {
                 : inDoubt;
     }
 
-    /** The answer to a client's payout that could read as paid although the lost cluster saw it come back, or null. */
+    @Override
     public @Nullable Answer refusal(LedgerCommand.PayOut asked) {
         return isReplaying() && lostTransfers.mayLackReturn(asked)
                 ? Answer.unavailable("the cluster was restored, and is finding out whether this payout came back")
                 : null;
     }
 
-    /** The answer to a call that is judged by this checkout's state, or null if that can be trusted. */
+    @Override
     public @Nullable Answer refusalUnlessKnown(String id) {
         return refusal(id, _ -> false);
     }
@@ -209,14 +210,24 @@ public final class Recovery {
                 : null;
     }
 
-    /** Whether payments that the gateway has shown get past the pause. None can be sent meanwhile. */
+    @Override
     public boolean isReplaying() {
         return stage() == RecoveryStage.REPLAYING;
     }
 
-    /** The ids of the checkouts whose calls the dispatcher doesn't get yet. */
+    @Override
     public Stream<String> heldCheckouts() {
         return doubted == null ? Stream.empty() : Stream.concat(doubted.ids(), held.checkouts());
+    }
+
+    @Override
+    public void resume(GatewayCall call) {
+        inherit(call);
+    }
+
+    @Override
+    public boolean followsLostCluster() {
+        return true;
     }
 
     HeldCalls held() {
@@ -250,6 +261,7 @@ public final class Recovery {
         return doubted == null ? "" : doubted.termsOf(loss);
     }
 
+    @Override
     public void outdated(OperationRef ref) {
         held.withdrawIfOutdated(ref);
     }
@@ -263,10 +275,12 @@ public final class Recovery {
         return sagas.find(HeldCalls.isTransfer(ref) ? HeldCalls.keyOf(ref) : ref.owner());
     }
 
+    @Override
     public void settled(OperationRef ref) {
         held.settled(ref);
     }
 
+    @Override
     public void changed(Saga saga) {
         if (doubted != null) {
             doubted.changed(saga.key());
@@ -276,6 +290,7 @@ public final class Recovery {
         }
     }
 
+    @Override
     public void tick() {
         sincePromotion.tick();
         searches.proceed();
@@ -289,6 +304,7 @@ public final class Recovery {
         }
     }
 
+    @Override
     public void end() {
         searches.end();
     }
