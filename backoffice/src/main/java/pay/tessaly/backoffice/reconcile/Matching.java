@@ -278,7 +278,8 @@ final class Matching {
             changed = true;
             return true;
         }
-        if (straggler.recordAt >= records.scanned() && !isDueForTick(straggler)) {
+        if (straggler.recordAt >= records.scanned()
+                && (!isDueForTick(straggler) || (straggler.cannotBeTicked && awaitsScan()))) {
             return false;
         }
         Settlements.Row row = straggler.row;
@@ -319,10 +320,12 @@ final class Matching {
             return reportOnceScanned(straggler, ref, endedLeg);
         }
         if (books.isOpen(sagaKey)) {
-            if (isDueForTick(straggler)
-                    && books instanceof CheckoutBooks checkouts
-                    && checkouts.shard().find(sagaKey) instanceof Checkout open) {
-                tick(straggler, sagaKey, action -> Booked.forEachIn(open, action));
+            if (isDueForTick(straggler) && books instanceof CheckoutBooks checkouts) {
+                tick(straggler, sagaKey, action -> {
+                    if (checkouts.shard().find(sagaKey) instanceof Checkout open) {
+                        Booked.forEachIn(open, action);
+                    }
+                });
             }
             return false;
         }
@@ -349,12 +352,11 @@ final class Matching {
      */
     private boolean tick(WaitingRows.Straggler straggler, String recordKey, Consumer<Consumer<Booked>> toBeScanned) {
         String subject = subjectOf(straggler.row);
-        String operation = straggler.row.movement().id();
-        boolean[] agrees = {false};
-        toBeScanned.accept(own -> agrees[0] |= own.movement().id().equals(operation)
+        Booked own = ticker.operationsOf(recordKey, toBeScanned)
+                .get(straggler.row.movement().id());
+        return own != null
                 && own.subject().equals(subject)
-                && keys.of(own, recordKey) == straggler.key);
-        return agrees[0]
+                && keys.of(own, recordKey) == straggler.key
                 && rows.isFirst(straggler)
                 && ticker.tick(new TickedRows.Tick(subject, straggler.key, straggler.row.seq()));
     }
@@ -445,10 +447,10 @@ final class Matching {
             WaitingRows.Straggler straggler, @Nullable OperationRef ref, ShardHistory.Item record) {
         straggler.recordAt = record.position();
         if (record.position() >= records.scanned()) {
-            if (isDueForTick(straggler) && tick(straggler, record.key(), action -> Booked.forEachIn(record, action))) {
-                return false;
+            if (isDueForTick(straggler) && !straggler.cannotBeTicked) {
+                straggler.cannotBeTicked = !tick(straggler, record.key(), action -> Booked.forEachIn(record, action));
             }
-            if (awaitsScan()) {
+            if (!straggler.cannotBeTicked || awaitsScan()) {
                 return false;
             }
         }

@@ -1,8 +1,12 @@
 package pay.tessaly.backoffice.reconcile;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.TickedRows;
 import pay.tessaly.money.reconcile.TickedRows.Tick;
@@ -28,6 +32,7 @@ final class RowTicker {
     private @Nullable String lastSubject;
 
     private List<Tick> lastTicks = List.of();
+    private final Map<String, Map<String, Booked>> operationsByRecord = new HashMap<>();
 
     RowTicker(TickedRows ticked, Proposals proposals) {
         this.ticked = ticked;
@@ -57,6 +62,15 @@ final class RowTicker {
         return lastTicks;
     }
 
+    /** What a record lists, by the gateway's ids. A large checkout is decoded once in a turn, and not for each of its rows. */
+    Map<String, Booked> operationsOf(String recordKey, Consumer<Consumer<Booked>> lister) {
+        return operationsByRecord.computeIfAbsent(recordKey, _ -> {
+            Map<String, Booked> byId = new HashMap<>();
+            lister.accept(own -> byId.put(own.movement().id(), own));
+            return byId;
+        });
+    }
+
     /** Returns false if another row has taken the place, or the subject has no room. */
     boolean tick(Tick tick) {
         if (seqOf(tick.subject(), tick.key()) != NOT_TICKED || lastTicks.size() >= TickedRows.MAX_PER_SUBJECT) {
@@ -64,13 +78,18 @@ final class RowTicker {
         }
         unproposed.add(tick);
         if (unproposed.size() == TICKS_PER_COMMAND) {
-            endTurn();
+            propose();
         }
         return true;
     }
 
-    /** Must be called before any command can be applied. */
+    /** Sagas and ticks may change after this. */
     void endTurn() {
+        operationsByRecord.clear();
+        propose();
+    }
+
+    private void propose() {
         lastSubject = null;
         if (!unproposed.isEmpty()) {
             mayHaveTicks = true;

@@ -69,6 +69,9 @@ final class WaitingRows {
         /** Where the history ended when it came. Any record before that may be its own, whatever its reference says. */
         long historyEnd;
 
+        /** It doesn't agree with its saga's record, or is a duplicate. */
+        boolean cannotBeTicked;
+
         Straggler(Settlements.Row row, long key, long place, long afterMs, long sinceMs) {
             this.afterMs = afterMs;
             this.row = row;

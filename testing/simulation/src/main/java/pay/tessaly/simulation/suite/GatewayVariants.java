@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.simulation.reconcile.CarelessFeed;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.World;
 
@@ -26,9 +28,11 @@ final class GatewayVariants {
     private GatewayVariants() {}
 
     static Stream<Listed> of(List<Listed> plain) {
-        return Stream.concat(
-                variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
-                variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds));
+        return Stream.of(
+                        variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
+                        variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
+                        variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve))
+                .flatMap(Function.identity());
     }
 
     private static void closeKeys(World world) {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class CardGateway implements Surroundings {
     private final List<Exchanges> exchanges = new ArrayList<>();
 
     private Function<Request, @Nullable Response> interceptor = _ -> null;
+    private BiFunction<Request, Response, Response> rewriter = (_, answer) -> answer;
     private long interceptedDelayMs;
     private OptionalLong dateErrorMs = OptionalLong.empty();
 
@@ -83,6 +85,11 @@ public final class CardGateway implements Surroundings {
     /** From now on, a request that this has an answer for never reaches the gateway's rules. */
     public void intercept(Function<Request, @Nullable Response> answers) {
         interceptor = answers;
+    }
+
+    /** From now on, nodes get what this makes of each answer. */
+    public void rewriteAnswers(BiFunction<Request, Response, Response> adapter) {
+        rewriter = adapter;
     }
 
     public void delayIntercepted(long delayMs) {
@@ -153,7 +160,8 @@ public final class CardGateway implements Surroundings {
             time.trace(() -> caller + " calls the gateway: " + Client.describe(request));
             listeners.forEach(listener -> listener.accept(caller, request));
             exchanges.forEach(each -> each.asked(caller, request));
-            world.exchange(handler, request, timeoutMs, response -> {
+            world.exchange(handler, request, timeoutMs, served -> {
+                Response response = rewriter.apply(request, served);
                 time.trace(
                         () -> "the gateway answers " + caller + ": " + response.status() + ' ' + response.bodyText());
                 exchanges.forEach(each -> each.answered(caller, request, response));
