@@ -11,4 +11,4 @@ books the capture under it, and the resent call matches. Letting an unnamed capt
 
 **Cost.** The id is optional, because programs for 0.4 send none. For those, two equal calls are still one. A named capture gets 503 until every node runs 0.5.
 
-**Test.** `PerLegTest.aSecondCallChangesNothing` and `theGatewayKeepsACapturesIdForARestore`.
+**Test.** `PerLegTest.aSecondCallChangesNothing`, `RestoredHoldsTest`, and the `legs` suite. Planted: `second-parcel-is-a-repeat`.

@@ -370,10 +370,6 @@ public final class CallDispatcher {
                 this, call.ref(), call.place(scheduler().gateway().count()));
     }
 
-    AbsenceProof absenceProof(OperationRef ref) {
-        return new AbsenceProof(this, ref, scheduler().placeOf(ref.owner()));
-    }
-
     LeaseWaiters leaseWaiters() {
         return leaseWaiters;
     }

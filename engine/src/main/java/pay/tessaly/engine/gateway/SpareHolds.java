@@ -174,9 +174,8 @@ public final class SpareHolds {
             return;
         }
         long endMs = watch.sinceMs + (gaveKeyUp || !profile().promisesBounds() ? WATCH_MS : twinWatchMs);
-        AbsenceProof absence = watch.absence == null
-                ? dispatcher.absenceProof(HoldSearch.authorizationOf(checkout).ref())
-                : watch.absence;
+        AbsenceProof absence =
+                watch.absence == null ? dispatcher.absenceProof(HoldSearch.authorizationOf(checkout)) : watch.absence;
         watch.absence = absence;
         absence.afterCanaries(
                 endMs - profile().searchLagMs(),

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.simulation.record.Resource.Leg;
 import pay.tessaly.simulation.world.Reply;
@@ -30,6 +31,7 @@ final class Sellers {
 
     private final Set<String> challenged = new HashSet<>();
     private int refunds;
+    private int parcels;
     private int callsUnderWay;
 
     Sellers(World world) {
@@ -94,13 +96,39 @@ final class Sellers {
                 "{\"amount\": %d, \"fee\": %d, \"tax\": %d}"
                         .formatted(
                                 amount, part(Math.min(leg.fee(), amount / 2)), part(Math.min(leg.tax(), amount / 2)))));
-        signal(order, order.path(leg, "capture"), terms);
+        if (leg.amount() % 2 == 0
+                || world.placement()
+                        .filter(known -> known.featureLevel().atLeast(FeatureLevel.V0_5))
+                        .isEmpty()) {
+            signal(order, order.path(leg, "capture"), terms);
+            return;
+        }
+        String parcel = "parcel-" + parcels++;
+        String named = "{\"id\": \"" + parcel + (terms.isEmpty() ? "\"}" : "\", " + terms.substring(1));
+        signal(
+                order,
+                order.path(leg, "capture"),
+                named,
+                reply -> Violation.unless(
+                        !reply.isSuccess()
+                                || order.legIn(reply.body(), leg)
+                                        .at("/capture/id")
+                                        .asString("")
+                                        .equals(parcel),
+                        "%s passed for captured: %s",
+                        parcel,
+                        reply));
+    }
+
+    void signal(MarketOrder order, String path, String body) {
+        signal(order, path, body, _ -> {});
     }
 
     /** Some give up after one try. */
-    void signal(MarketOrder order, String path, String body) {
+    private void signal(MarketOrder order, String path, String body, Consumer<Reply> check) {
         String target = path + (time.chance(0.5) ? "?wait=2" : "");
         Consumer<Reply> then = reply -> {
+            check.accept(reply);
             order.take(reply);
             order.legs.forEach(leg -> lookForSale(order, leg, reply));
         };

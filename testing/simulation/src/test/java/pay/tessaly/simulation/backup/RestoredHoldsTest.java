@@ -6,10 +6,28 @@ import org.junit.jupiter.api.Test;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Reply;
 
 /** How a restored cluster voids holds. */
 class RestoredHoldsTest {
     private final Shop shop = new Shop();
+
+    @Test
+    void aCaptureKeepsItsIdSoThatItsRepeatMatchesAndAnotherParcelDoesNot() {
+        shop.order("c", Shop.MANUAL, "a", "b");
+        shop.backUp();
+        assertThat(captureParcel("first").status()).isEqualTo(200);
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+
+        assertThat(captureParcel("second").text("code")).isEqualTo("leg_already_captured");
+        assertThat(captureParcel("first").body().at("/legs/0/capture/id").asString())
+                .isEqualTo("first");
+    }
+
+    private Reply captureParcel(String id) {
+        return shop.call("POST", "/v1/checkouts/c/legs/a/capture?wait=5", "{\"amount\": 500, \"id\": \"" + id + "\"}");
+    }
 
     @Test
     void aSecondOneThatCallsBackLongAfterTheRestoreIsVoided() {
