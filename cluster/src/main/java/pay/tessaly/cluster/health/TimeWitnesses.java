@@ -19,7 +19,7 @@ public final class TimeWitnesses {
     public static final long TOLERANCE_MS = LARGE_STEP_MS / 2;
 
     /** A cluster that seems to have been stopped for longer is likelier to have wrong clocks. */
-    static final long LONG_STOP_MS = 86_400_000;
+    static final long LONG_STOP_MS = 14 * 86_400_000L;
 
     private final Loop system;
     /** The time, if none had passed between the last run and this one. */
