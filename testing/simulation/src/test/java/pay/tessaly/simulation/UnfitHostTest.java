@@ -77,7 +77,8 @@ class UnfitHostTest {
     void aDrainThatLeavesTooFewRunningNodesIsRefused() {
         world.found();
         // The directory's lead moves there after the founding, and a leader counts silence only from its election.
-        assertThat(time.passUntil(() -> world.machine("n0").leads(Shard.DIRECTORY_ID), 30_000)).isTrue();
+        assertThat(time.passUntil(() -> world.machine("n0").leads(Shard.DIRECTORY_ID), 30_000))
+                .isTrue();
         world.machine("n3").kill();
         time.passMs(DEAD_MS + 500);
 

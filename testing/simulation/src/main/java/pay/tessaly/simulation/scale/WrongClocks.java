@@ -74,7 +74,7 @@ public final class WrongClocks implements Scenario {
             return;
         }
         // In a short jump the adapter may be on one of the machines that go wrong.
-        world.gateway().dateAnswers(story == Story.SHORT_JUMP ? errorMs : 0);
+        world.gateway().setDateErrorMs(story == Story.SHORT_JUMP ? errorMs : 0);
         time.repeat(50, world::isFaulty, this::expectRightLeaders);
         List<Machine> right = machines.subList(wrong, machines.size());
         switch (story) {
@@ -89,7 +89,7 @@ public final class WrongClocks implements Scenario {
 
     private void vouch() {
         if (time.chance(0.5)) {
-            world.gateway().dateAnswers(errorMs);
+            world.gateway().setDateErrorMs(errorMs);
         } else {
             String now = Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + errorMs)
                     .toString();

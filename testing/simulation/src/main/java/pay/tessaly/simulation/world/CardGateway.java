@@ -6,7 +6,6 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -50,7 +49,7 @@ public final class CardGateway implements Surroundings {
     private Function<Request, @Nullable Response> interceptor = _ -> null;
     private BiFunction<Request, Response, Response> rewriter = (_, answer) -> answer;
     private long interceptedDelayMs;
-    private OptionalLong dateErrorMs = OptionalLong.empty();
+    private long dateErrorMs;
 
     CardGateway(World world) {
         this.world = world;
@@ -165,22 +164,22 @@ public final class CardGateway implements Surroundings {
                 time.trace(
                         () -> "the gateway answers " + caller + ": " + response.status() + ' ' + response.bodyText());
                 exchanges.forEach(each -> each.answered(caller, request, response));
-                loop.execute(() -> then.accept(dated(response)));
+                loop.execute(() -> then.accept(dated(request, response)));
             });
         };
     }
 
-    /** From now on its answers have a {@code Date}, which is this far from the true time. */
-    public void dateAnswers(long errorMs) {
-        dateErrorMs = OptionalLong.of(errorMs);
+    /** From now on the {@code Date} of its answers is this far from the true time. */
+    public void setDateErrorMs(long errorMs) {
+        dateErrorMs = errorMs;
     }
 
-    private Response dated(Response response) {
-        if (dateErrorMs.isEmpty() || response.status() == 0) {
+    /** Only the smallest read of the feed is asked for its date, and formatting one for each call would slow every run. */
+    private Response dated(Request request, Response response) {
+        if (!request.target().endsWith("&limit=1") || response.status() == 0) {
             return response;
         }
-        List<String> fields =
-                new ArrayList<>(List.of("date", HttpDates.format(nowUs() / 1000 + dateErrorMs.getAsLong())));
+        List<String> fields = new ArrayList<>(List.of("date", HttpDates.format(nowUs() / 1000 + dateErrorMs)));
         response.headers().forEach((name, value) -> Collections.addAll(fields, name, value));
         return new Response(response.status(), Headers.of(fields.toArray(String[]::new)), response.body());
     }
