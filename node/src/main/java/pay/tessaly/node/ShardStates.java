@@ -13,12 +13,9 @@ import pay.tessaly.engine.split.SplitState;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Balances;
-import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.ShardState;
-import pay.tessaly.money.reconcile.CheckoutBooks;
-import pay.tessaly.money.reconcile.PayoutBooks;
-import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Ownership;
 
@@ -39,11 +36,12 @@ public final class ShardStates {
 
     private static ShardState ofCheckouts(Shard shard, ShardHistory history, int ledgerShards, Ownership ownership) {
         Effects effects = new Effects();
-        Orchestrator orchestrator = new Orchestrator(history, ledgerShards, ownership, shard.index());
+        var checkouts =
+                ReconciledSagas.ofCheckouts(shard.id(), shard.index(), history, ledgerShards, ownership, effects);
+        Orchestrator orchestrator = checkouts.sagas();
         List<Part> parts = List.of(
                 orchestrator,
-                new ReconciliationPart(
-                        new Reconciliation(shard.id(), history, new CheckoutBooks(orchestrator, () -> effects))),
+                new ReconciliationPart(checkouts.reconciliation()),
                 new DeliveryPositions(),
                 new StoredRuns(history),
                 new LaterSearches(history, ownership));
@@ -51,11 +49,9 @@ public final class ShardStates {
     }
 
     private static ShardState ofLedger(Shard shard, ShardHistory history, int ledgerShards) {
-        Ledger ledger = new Ledger(history, Balances.IN_MEMORY / ledgerShards);
-        List<Part> parts = List.of(
-                ledger,
-                new ReconciliationPart(new Reconciliation(shard.id(), history, new PayoutBooks(ledger))),
-                new DeliveryPositions());
+        var ledger = ReconciledSagas.ofLedger(shard.id(), history, Balances.IN_MEMORY / ledgerShards);
+        List<Part> parts =
+                List.of(ledger.sagas(), new ReconciliationPart(ledger.reconciliation()), new DeliveryPositions());
         return new ShardState(parts, Ownership.WHOLE, new Effects());
     }
 }

@@ -73,16 +73,6 @@ public record ReconciliationPart(Reconciliation state) implements Part, Splittin
     public void take(Decoder in, FeatureLevel written, CopiedPositions positions) {
         state.takeOverFailures(in, written);
         state.breaks().takeOver(in);
-        state.takeOver(Matching.translate(in.nested(), new pay.tessaly.engine.extension.CopiedPositions() {
-            @Override
-            public long of(long original) {
-                return positions.of(original);
-            }
-
-            @Override
-            public long firstFrom(long original) {
-                return positions.firstFrom(original);
-            }
-        }));
+        state.takeOver(Matching.translate(in.nested(), positions));
     }
 }

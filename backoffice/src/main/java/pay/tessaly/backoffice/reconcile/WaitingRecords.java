@@ -12,7 +12,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.engine.extension.CopiedPositions;
+import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.reconcile.Booked;
 
 /** Scans a shard's history for the operations that it has made, and keeps those that have yet to meet their row. */

@@ -23,9 +23,9 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.journal.Split;
-import pay.tessaly.money.reconcile.CheckoutBooks;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.reconcile.TickedRows;
@@ -46,8 +46,9 @@ class MatchingBacklogTest {
     private static final int MAX_COMMAND_BYTES = 1 << 20;
 
     private final ShardHistory history = new ListHistory();
-    private final Orchestrator shard = new Orchestrator(history, 1);
-    private final Reconciliation state = new Reconciliation(1, history, new CheckoutBooks(shard, () -> Effects.NONE));
+    private final ReconciledSagas<Orchestrator> checkouts = ReconciledSagas.ofCheckouts(history);
+    private final Orchestrator shard = checkouts.sagas();
+    private final Reconciliation state = checkouts.reconciliation();
     private final List<List<Row>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
     private final boolean[] down = new boolean[2];
     private final ArrayDeque<GatewayCall> calls = new ArrayDeque<>();

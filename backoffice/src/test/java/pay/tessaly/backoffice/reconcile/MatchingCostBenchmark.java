@@ -23,7 +23,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.journal.Split;
-import pay.tessaly.money.reconcile.CheckoutBooks;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Effect;
@@ -45,13 +45,14 @@ class MatchingCostBenchmark {
     private static final References REFERENCES = new References("jgzoigr4my");
 
     private final ShardHistory history = new ListHistory();
-    private final Orchestrator shard = new Orchestrator(history, 1);
+    private final ReconciledSagas<Orchestrator> checkouts = ReconciledSagas.ofCheckouts(history);
+    private final Orchestrator shard = checkouts.sagas();
     private final ArrayDeque<GatewayCall> calls = new ArrayDeque<>();
     private long seq;
 
     @Test
     void measure() {
-        Reconciliation state = new Reconciliation(1, history, new CheckoutBooks(shard, () -> Effects.NONE));
+        Reconciliation state = checkouts.reconciliation();
         Matching matching = new Matching(history, state, REFERENCES, 1, _ -> {}, new OnlyShard(), 0);
         long readerNs = 0;
         long leaderNs = 0;

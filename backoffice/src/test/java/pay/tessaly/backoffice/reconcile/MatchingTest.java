@@ -19,6 +19,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
@@ -44,7 +45,7 @@ class MatchingTest {
     private static final References REFERENCES = new References("test");
 
     private final ShardHistory history = new ListHistory();
-    private final Ledger ledger = new Ledger(history);
+    private final Ledger ledger = new Ledger(history, Balances.IN_MEMORY, () -> this.state);
     private final List<List<Settlements.Row>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
     private final boolean[] down = new boolean[2];
     private Reconciliation state = new Reconciliation(1, history, new PayoutBooks(ledger));

@@ -36,14 +36,15 @@ import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Ownership;
 
 class MendingTest {
     private static final References REFERENCES = new References("test");
     private static final OperationRef CAPTURE = new OperationRef(OperationRef.Kind.CAPTURE, "c", "a", 1);
 
     private final ShardHistory history = new ListHistory();
-    private final Orchestrator shard = new Orchestrator(history, 1);
-    private Reconciliation state = new Reconciliation(1, history, new CheckoutBooks(shard, () -> Effects.NONE));
+    private final Orchestrator shard = new Orchestrator(history, 1, new Ownership(), 0, () -> this.state);
+    private Reconciliation state = new Reconciliation(1, history, new CheckoutBooks(shard, Effects.NONE));
 
     @ParameterizedTest
     @EnumSource(names = {"OPEN", "WRITE_OFF", "SELLER"})
@@ -107,7 +108,7 @@ class MendingTest {
         shard.ownership().halve(1);
         HandoverPart.appendAll(history, 1, FeatureLevel.V0_3, new byte[1]);
         byte[] image = state.toBytes();
-        state = new Reconciliation(2, history, new CheckoutBooks(shard, () -> Effects.NONE));
+        state = new Reconciliation(2, history, new CheckoutBooks(shard, Effects.NONE));
         state.upgrade(FeatureLevel.V0_3);
         state.load(new Decoder(image));
         var capture = new OperationRef(OperationRef.Kind.CAPTURE, here, "a", 1);

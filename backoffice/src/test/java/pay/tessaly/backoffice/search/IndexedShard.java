@@ -13,6 +13,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
@@ -35,7 +36,7 @@ public final class IndexedShard {
     public IndexedShard(ShardHistory history, int stretchBytes) {
         this.history = history;
         this.stretchBytes = stretchBytes;
-        orchestrator = new Orchestrator(history, 1);
+        orchestrator = ReconciledSagas.ofCheckouts(history).sagas();
         orchestrator.upgrade(FeatureLevel.V0_3);
         stored = new StoredRuns(history);
         indexer = new Indexer(history, stored, stretchBytes, proposed::add);

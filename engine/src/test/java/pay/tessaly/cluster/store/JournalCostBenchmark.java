@@ -10,11 +10,13 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.io.FileDisk;
+import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.money.statement.Span;
@@ -45,7 +47,7 @@ final class JournalCostBenchmark {
         HistoryFile file = new HistoryFile(new FileDisk(folder), "shard", checksums, new DamageCounts());
         file.prepare(HistoryFile.START);
         History history = new History(file, new Jobs(Runnable::run, Runnable::run, _ -> {}), HistoryFile.START);
-        Ledger ledger = new Ledger(history);
+        Ledger ledger = ReconciledSagas.ofLedger(1, history, Balances.IN_MEMORY).sagas();
         long postNs = 0;
         long indexNs = 0;
         for (int round = 0; round < rounds; round++) {

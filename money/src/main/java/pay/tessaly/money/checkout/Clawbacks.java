@@ -3,8 +3,8 @@ package pay.tessaly.money.checkout;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -79,19 +79,12 @@ public final class Clawbacks {
 
     private final Orchestrator shard;
     private final Refundable refundable;
-    private @Nullable Suspense suspense;
+    private final Supplier<Suspense> suspense;
 
-    Clawbacks(Orchestrator shard, Refundable refundable) {
+    Clawbacks(Orchestrator shard, Refundable refundable, Supplier<Suspense> suspense) {
+        this.suspense = suspense;
         this.shard = shard;
         this.refundable = refundable;
-    }
-
-    public void keepExcessIn(Suspense breaks) {
-        suspense = breaks;
-    }
-
-    private Suspense suspense() {
-        return requireNonNull(suspense, "only a shard that is reconciled has late facts");
     }
 
     /** Whether the fact agrees with those that its leg has already. */
@@ -234,7 +227,7 @@ public final class Clawbacks {
             correction
                     .slips()
                     .forEach(slip ->
-                            suspense().makeGood(slip, correction.checkout(), correction.seller(), context.nowMs()));
+                            suspense.get().makeGood(slip, correction.checkout(), correction.seller(), context.nowMs()));
             Review review = new Review(checkout, checkout.order().legOf(correction.seller()), balance, context);
             review.reclaim(Stream.concat(correction.breaks().stream(), Stream.of(balance.breakNumber)), Renewed.OPEN);
             review.run(false);
@@ -389,7 +382,7 @@ public final class Clawbacks {
         void reclaim(Stream<Integer> breakNumbers, Renewed renewed) {
             List<Integer> numbers =
                     breakNumbers.filter(number -> number != 0).distinct().toList();
-            List<Integer> own = suspense().reclaim(numbers, excessOf(balance.excess), renewed, context.nowMs());
+            List<Integer> own = suspense.get().reclaim(numbers, excessOf(balance.excess), renewed, context.nowMs());
             balance.breakNumber = own.isEmpty() ? 0 : own.getFirst();
             balance.furtherBreaks = own.stream().skip(1).toList();
         }
@@ -402,9 +395,9 @@ public final class Clawbacks {
                             Stream.concat(Stream.of(balance.breakNumber), balance.furtherBreaks.stream()),
                             balance.corrected ? Renewed.ALL : Renewed.NONE);
                 }
-                balance.furtherBreaks.forEach(number -> suspense().restate(number, excessOf(0), context.nowMs()));
+                balance.furtherBreaks.forEach(number -> suspense.get().restate(number, excessOf(0), context.nowMs()));
                 balance.furtherBreaks = List.of();
-                int number = suspense().restate(balance.breakNumber, excessOf(excess), context.nowMs());
+                int number = suspense.get().restate(balance.breakNumber, excessOf(excess), context.nowMs());
                 balance.excess = excess;
                 balance.breakNumber = excess == 0 ? 0 : number;
             }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -54,22 +55,33 @@ public final class Orchestrator implements SagaStateMachine, Part {
     /** Where the records of release 0.2 end. Its checkouts don't hold their {@link Returns}. */
     private long firstLevelEnd;
 
-    public Orchestrator(ShardHistory history, int ledgerShards) {
-        this(history, ledgerShards, new Ownership(), 0);
+    /** What the sagas need of the shard's reconciliation. */
+    public interface Reconciler {
+        Declines.Booker failures();
+
+        Clawbacks.Suspense breaks();
     }
 
-    /** @param stream the shard's index, by which the ledger knows its outbox */
-    public Orchestrator(ShardHistory history, int ledgerShards, Ownership ownership, int stream) {
+    /**
+     * @param stream the shard's index, by which the ledger knows its outbox
+     * @param reconciler is asked only within commands, since it is made after the sagas
+     */
+    public Orchestrator(
+            ShardHistory history,
+            int ledgerShards,
+            Ownership ownership,
+            int stream,
+            Supplier<? extends Reconciler> reconciler) {
         handover = new Handover(this, stream);
         this.ownership = ownership;
         checkouts = new Sagas<>(history, Stored.CHECKOUT, Checkout::read);
         refunds = new Sagas<>(history, Stored.REFUND, Refund::read);
         refundable = new Refundable(history);
-        declines = new Declines(history);
+        declines = new Declines(history, () -> reconciler.get().failures());
         refunding = new Refunds(history, checkouts, refunds, refundable, declines);
         challenges = new Challenges(this, history);
         outbox = new Outbox(ledgerShards);
-        clawbacks = new Clawbacks(this, refundable);
+        clawbacks = new Clawbacks(this, refundable, () -> reconciler.get().breaks());
     }
 
     @Override

@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Finance;
-import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
@@ -50,7 +50,7 @@ public final class Ledger implements SagaStateMachine, Part {
     /** For each checkout shard, the number of the last outbox entry that is posted. */
     private final Map<Integer, Long> postedUpTo = new TreeMap<>();
 
-    private @Nullable Forgotten forgotten;
+    private final Supplier<? extends Reconciler> reconciler;
 
     /** Knows the payouts that the gateway has paid and this shard lacks. */
     public interface Forgotten {
@@ -63,17 +63,22 @@ public final class Ledger implements SagaStateMachine, Part {
         Reply adopt(LedgerCommand.PayOut asked, long nowMs, Effects effects);
     }
 
-    public Ledger(ShardHistory history) {
-        this(history, Balances.IN_MEMORY);
+    /** What the payouts need of the shard's reconciliation. */
+    public interface Reconciler {
+        Declines.Booker failures();
+
+        Forgotten forgottenPayouts();
     }
 
-    public Ledger(ShardHistory history, int accountsInMemory) {
+    /** @param reconciler is asked only once the shard runs, since it is made after the ledger */
+    public Ledger(ShardHistory history, int accountsInMemory, Supplier<? extends Reconciler> reconciler) {
+        this.reconciler = reconciler;
         this.history = history;
         journal = new Journal(history, accountsInMemory);
         payouts = new Sagas<>(history, Stored.PAYOUT, Payout::read);
         finance = new Finance(history, this::level, journal, key -> payouts.find(key) != null, this::startPayout);
         pending = new PendingFunds(history, journal);
-        declines = new Declines(history);
+        declines = new Declines(history, () -> reconciler.get().failures());
     }
 
     @Override
@@ -129,16 +134,15 @@ public final class Ledger implements SagaStateMachine, Part {
                     ? known
                     : Verdict.ID_REUSED;
         }
-        Reply adopted = !mayFail && forgotten != null && level.atLeast(FeatureLevel.V0_3)
-                ? forgotten.adopt(asked, nowMs, effects)
-                : null;
+        Reply adopted =
+                !mayFail && level.atLeast(FeatureLevel.V0_3) ? forgotten().adopt(asked, nowMs, effects) : null;
         if (adopted != null) {
             return adopted;
         }
         Payout payout = begin(asked, nowMs, effects);
         // One that is final already has failed and changed nothing. That would be a lie if it was paid before a
         // restore.
-        String breakId = payout.isFinal() && forgotten != null ? forgotten.breakOf(payout.key()) : null;
+        String breakId = payout.isFinal() ? forgotten().breakOf(payout.key()) : null;
         if (breakId != null) {
             return out -> out.choice(Verdict.ALREADY_PAID).text(breakId);
         }
@@ -151,7 +155,7 @@ public final class Ledger implements SagaStateMachine, Part {
         if (open != null && open.currency().equals(taken.currency())) {
             amend(open, taken, paidAs, nowMs, effects);
         }
-        if (payouts.find(key) != null || (forgotten != null && forgotten.breakOf(key) != null)) {
+        if (payouts.find(key) != null || forgotten().breakOf(key) != null) {
             return payOut(taken, false, nowMs, effects);
         }
         if (!paidAs.isEmpty()) {
@@ -199,11 +203,11 @@ public final class Ledger implements SagaStateMachine, Part {
 
     /** Whether a {@link LedgerCommand.TryPayOut} would book this payout from its row, and send nothing. */
     public boolean hasForgotten(String payoutKey) {
-        return forgotten != null && level.atLeast(FeatureLevel.V0_3) && forgotten.breakOf(payoutKey) != null;
+        return level.atLeast(FeatureLevel.V0_3) && forgotten().breakOf(payoutKey) != null;
     }
 
-    public void findForgottenPayoutsWith(Forgotten finder) {
-        forgotten = finder;
+    private Forgotten forgotten() {
+        return reconciler.get().forgottenPayouts();
     }
 
     /** Books a payout that the gateway has made, whatever the balance. The id must be unused. */

@@ -3,7 +3,6 @@ package pay.tessaly.money.reconcile;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
@@ -20,9 +19,9 @@ import pay.tessaly.money.saga.Step;
 /**
  * A checkout shard's records. Its late facts are chargebacks, won disputes, and captures and refunds that fail late.
  *
- * @param effects those of the replica as it is now, since a late fact can start calls
+ * @param effects the shard's, since a late fact can start calls
  */
-public record CheckoutBooks(Orchestrator shard, Supplier<Effects> effects) implements Books {
+public record CheckoutBooks(Orchestrator shard, Effects effects) implements Books {
     /** Held checkouts move no money, but looking through many would stall the shard. */
     private static final int MAX_CHECKOUTS_LOOKED_AT = 5000;
 
@@ -137,7 +136,7 @@ public record CheckoutBooks(Orchestrator shard, Supplier<Effects> effects) imple
         if (!level().atLeast(FeatureLevel.V0_3)) {
             return new FirstLevelChargebacks(shard).book(fact, parent);
         }
-        shard.book(clawback(fact, parent, (Checkout) requireNonNull(shard.find(parent.owner()))), nowMs, effects.get());
+        shard.book(clawback(fact, parent, (Checkout) requireNonNull(shard.find(parent.owner()))), nowMs, effects);
         return 0;
     }
 

@@ -19,14 +19,12 @@ import pay.tessaly.money.saga.Verdict;
 final class ForgottenPayouts implements Ledger.Forgotten {
     private static final int BREAKS_PER_PAGE = 1000;
 
-    private final Ledger ledger;
     private final Reconciliation reconciliation;
     private final Map<String, Break> breakByPayout = new HashMap<>();
     private final Map<String, List<Movement>> returnsByPayout = new HashMap<>();
     private int readUpTo;
 
-    ForgottenPayouts(Ledger ledger, Reconciliation reconciliation) {
-        this.ledger = ledger;
+    ForgottenPayouts(Reconciliation reconciliation) {
         this.reconciliation = reconciliation;
     }
 
@@ -48,6 +46,7 @@ final class ForgottenPayouts implements Ledger.Forgotten {
         if (row.amount() != asked.amount() || !row.currency().equals(asked.currency())) {
             return Verdict.ID_REUSED;
         }
+        Ledger ledger = ((PayoutBooks) reconciliation.books()).shard();
         ledger.bookPaid(asked.at(found.difference().gateway()), row.id(), nowMs, effects);
         for (Movement returned : returnsByPayout.getOrDefault(key, List.of())) {
             reconciliation.apply(new ReconcileCommand.TakeBack(returned, asked.firstAttempt()), nowMs);

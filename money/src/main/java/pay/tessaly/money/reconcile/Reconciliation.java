@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,9 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.saga.Decline;
+import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
@@ -34,7 +35,7 @@ import pay.tessaly.money.saga.Verdict;
  * The replicated part of one shard's reconciliation: totals, breaks, late facts, and how far its leader has got. The
  * rows that match never come here one by one.
  */
-public final class Reconciliation implements Encodable {
+public final class Reconciliation implements Encodable, Orchestrator.Reconciler, Ledger.Reconciler {
     private static final String TOLD_KEY = "!facts-told";
 
     private final int shard;
@@ -42,6 +43,7 @@ public final class Reconciliation implements Encodable {
     private final Books books;
     private final Breaks breaks;
     private final Failures failures = new Failures(this);
+    private final ForgottenPayouts forgottenPayouts = new ForgottenPayouts(this);
     private final UnknownFailures unknownFailures;
     private final Sums atGateway = new Sums();
     private final Sums inLedger = new Sums();
@@ -64,13 +66,6 @@ public final class Reconciliation implements Encodable {
         this.books = books;
         breaks = new Breaks(shard, history, books);
         unknownFailures = new UnknownFailures(history, this);
-        books.declines().bookFailuresWith(failures);
-        if (books instanceof CheckoutBooks checkouts) {
-            checkouts.shard().clawbacks().keepExcessIn(breaks);
-        }
-        if (books instanceof PayoutBooks payouts) {
-            payouts.shard().findForgottenPayoutsWith(new ForgottenPayouts(payouts.shard(), this));
-        }
     }
 
     public Reply apply(ReconcileCommand command, long nowMs) {
@@ -104,9 +99,7 @@ public final class Reconciliation implements Encodable {
             }
             case ReconcileCommand.Correct(Correction correction) -> {
                 if (books instanceof CheckoutBooks checkouts) {
-                    checkouts
-                            .shard()
-                            .correct(correction, nowMs, checkouts.effects().get());
+                    checkouts.shard().correct(correction, nowMs, checkouts.effects());
                 }
                 yield Verdict.OK;
             }
@@ -185,13 +178,13 @@ public final class Reconciliation implements Encodable {
     }
 
     private Reply reinstate(ReconcileCommand.Reinstate record, long nowMs) {
-        if (books instanceof CheckoutBooks(Orchestrator checkouts, Supplier<Effects> effects)) {
+        if (books instanceof CheckoutBooks(Orchestrator checkouts, Effects effects)) {
             Consumer<Boolean> lateFacts = withoutWins -> record.lateFacts().stream()
                     .filter(each -> !(withoutWins && each.fact().type() == Movement.Type.CHARGEBACK_REVERSAL))
                     .forEach(each -> apply(each, nowMs));
             checkouts
                     .restoration()
-                    .reinstate(record.checkout(), record.traces(), record.refunds(), lateFacts, nowMs, effects.get());
+                    .reinstate(record.checkout(), record.traces(), record.refunds(), lateFacts, nowMs, effects);
         }
         return Verdict.OK;
     }
@@ -418,7 +411,7 @@ public final class Reconciliation implements Encodable {
         history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }
 
-    /** Follows {@link pay.tessaly.money.saga.SagaStateMachine#upgrade}. */
+    /** Follows {@link pay.tessaly.money.part.Part#upgrade}. */
     public void upgrade(FeatureLevel next) {
         if (!level.atLeast(FeatureLevel.V0_3) && next.atLeast(FeatureLevel.V0_3)) {
             for (int number = 1; number <= lateFacts; number++) {
@@ -492,6 +485,17 @@ public final class Reconciliation implements Encodable {
         return books;
     }
 
+    @Override
+    public Declines.Booker failures() {
+        return failures;
+    }
+
+    @Override
+    public Ledger.Forgotten forgottenPayouts() {
+        return forgottenPayouts;
+    }
+
+    @Override
     public Breaks breaks() {
         return breaks;
     }

@@ -1,8 +1,7 @@
 package pay.tessaly.money.saga;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -52,20 +51,16 @@ public final class Declines {
 
     private final ShardHistory history;
 
-    private @Nullable Booker booker;
+    private final Supplier<Booker> booker;
 
-    public Declines(ShardHistory history) {
+    public Declines(ShardHistory history, Supplier<Booker> booker) {
         this.history = history;
-    }
-
-    public void bookFailuresWith(Booker reconciliation) {
-        booker = reconciliation;
+        this.booker = booker;
     }
 
     /** Books the failure of an operation that a stored saga has as succeeded. It does so once, however often it is called. */
     public void failed(OperationRef ref, String operation, String currency, long amount, long nowMs) {
-        requireNonNull(booker, "only a shard that is reconciled has late facts")
-                .book(new Decline(ref, operation, currency, amount), nowMs);
+        booker.get().book(new Decline(ref, operation, currency, amount), nowMs);
     }
 
     /**
@@ -80,9 +75,7 @@ public final class Declines {
         Decline decline = new Decline(outcome.ref(), outcome.operation(), currency, fullAmount - step.withheld());
         if (outcome.result() == Outcome.Result.DECLINED) {
             add(decline);
-            if (booker != null) {
-                booker.closeBreak(decline, nowMs);
-            }
+            booker.get().closeBreak(decline, nowMs);
         } else if (find(decline) != null) {
             return new Outcome(outcome.ref(), Outcome.Result.DECLINED, outcome.operation());
         }

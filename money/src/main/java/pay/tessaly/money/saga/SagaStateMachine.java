@@ -9,9 +9,6 @@ public interface SagaStateMachine {
     /** The shard's feature level, which decides the rules that it applies and the form of what it stores. */
     FeatureLevel level();
 
-    /** Called between two commands, or on the empty state before an image of that level is loaded. */
-    void upgrade(FeatureLevel level);
-
     /** The saga with this key, open or final. */
     @Nullable
     Saga find(String key);

@@ -9,13 +9,14 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Desk;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Outcome;
 
 /** Release 0.2 shows an undone checkout's legs as canceled at once, and an upgrade must not take that back. */
 class CapturesInDoubtTest {
     private final Desk desk = new Desk();
-    private final Orchestrator shard = new Orchestrator(desk, 1);
+    private final Orchestrator shard = ReconciledSagas.ofCheckouts(desk).sagas();
 
     private Checkout stored() {
         return Checkout.read("c", new Decoder(requireNonNull(shard.find("c")).toBytes()));

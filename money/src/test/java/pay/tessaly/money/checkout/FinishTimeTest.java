@@ -11,6 +11,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Outcome;
@@ -18,7 +19,7 @@ import pay.tessaly.money.saga.Outcome;
 /** A shard at the old level must store what 0.2 would, so it keeps no finish time. */
 class FinishTimeTest {
     private final Desk desk = new Desk();
-    private final Orchestrator shard = new Orchestrator(desk, 1);
+    private final Orchestrator shard = ReconciledSagas.ofCheckouts(desk).sagas();
 
     private void apply(Encodable command) {
         desk.applyTo(shard, command);

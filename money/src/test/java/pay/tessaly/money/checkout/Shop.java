@@ -15,6 +15,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.Outcome;
@@ -27,7 +28,7 @@ import pay.tessaly.money.saga.Stored;
 final class Shop {
     final Desk desk = new Desk();
     private final Desk history = new Desk();
-    private Orchestrator orchestrator = new Orchestrator(history, 1);
+    private Orchestrator orchestrator = ReconciledSagas.ofCheckouts(history).sagas();
 
     static Order order(boolean manual, Split... splits) {
         List<Order.Leg> legs = IntStream.range(0, splits.length)
@@ -45,7 +46,7 @@ final class Shop {
         Reply reply = orchestrator.apply(new Decoder(command.toBytes()), desk.nowMs, new Effects());
         byte[] image = orchestrator.toBytes();
         FeatureLevel level = orchestrator.level();
-        orchestrator = new Orchestrator(history, 1);
+        orchestrator = ReconciledSagas.ofCheckouts(history).sagas();
         orchestrator.upgrade(level);
         orchestrator.load(new Decoder(image));
         assertThat(orchestrator.toBytes()).isEqualTo(image);

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.saga.Effects;
 
 class ClosedPeriodTest {
@@ -42,7 +44,7 @@ class ClosedPeriodTest {
     }
 
     private Ledger empty() {
-        Ledger ledger = new Ledger(history);
+        Ledger ledger = ReconciledSagas.ofLedger(1, history, Balances.IN_MEMORY).sagas();
         ledger.upgrade(FeatureLevel.LATEST);
         return ledger;
     }

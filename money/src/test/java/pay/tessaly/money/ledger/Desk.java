@@ -24,6 +24,8 @@ import pay.tessaly.money.journal.JournalCheck;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.Sections;
+import pay.tessaly.money.reconcile.ReconciledSagas;
+import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
@@ -40,7 +42,7 @@ public final class Desk implements ShardHistory {
     long reads;
     private final Map<String, Long> positions = new HashMap<>();
     private long end = 1;
-    private @Nullable Ledger ledger;
+    private @Nullable ReconciledSagas<Ledger> shard;
 
     private final int accountsInMemory;
 
@@ -52,18 +54,28 @@ public final class Desk implements ShardHistory {
         this.accountsInMemory = accountsInMemory;
     }
 
-    public Ledger ledger() {
-        if (ledger == null) {
-            ledger = new Ledger(this, accountsInMemory);
+    private ReconciledSagas<Ledger> shard() {
+        if (shard == null) {
+            shard = ReconciledSagas.ofLedger(7, this, accountsInMemory);
         }
-        return ledger;
+        return shard;
+    }
+
+    public Ledger ledger() {
+        return shard().sagas();
+    }
+
+    public Reconciliation reconciliation() {
+        return shard().reconciliation();
     }
 
     /** Goes on from the ledger's binary form, as after a crash. */
     public void restart() {
         byte[] image = ledger().toBytes();
+        byte[] reconciled = reconciliation().toBytes();
         FeatureLevel level = ledger().level();
-        ledger = null;
+        shard = null;
+        reconciliation().load(new Decoder(reconciled));
         ledger().upgrade(level);
         ledger().load(new Decoder(image));
         assertThat(ledger().toBytes()).isEqualTo(image);

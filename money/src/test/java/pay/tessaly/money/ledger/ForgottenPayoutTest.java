@@ -13,22 +13,19 @@ import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
-import pay.tessaly.money.reconcile.PayoutBooks;
 import pay.tessaly.money.reconcile.ReconcileCommand;
-import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
 class ForgottenPayoutTest {
     private final Desk desk = new Desk();
-    private final Reconciliation state = new Reconciliation(7, desk, new PayoutBooks(desk.ledger()));
 
     @Test
     void isRefusedUntilItIsCovered() {
         desk.sell("s", "USD", "c1", Split.whole(100));
         forget("p");
-        state.apply(new ReconcileCommand.Resolve(1, Break.Resolution.SELLER, ""), desk.nowMs);
+        desk.reconciliation().apply(new ReconcileCommand.Resolve(1, Break.Resolution.SELLER, ""), desk.nowMs);
         long end = desk.end();
 
         assertRefused("p", "b7-1");
@@ -54,7 +51,6 @@ class ForgottenPayoutTest {
         assertRefused("q", "b7-2");
 
         desk.restart();
-        new Reconciliation(7, desk, new PayoutBooks(desk.ledger())).load(new Decoder(state.toBytes()));
         assertRefused("p", "b7-1");
     }
 
@@ -80,7 +76,8 @@ class ForgottenPayoutTest {
 
     private void forget(String id, Movement row) {
         Difference found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "x:p:s:" + id + ":1", "", "s");
-        state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), desk.nowMs);
+        desk.reconciliation()
+                .apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), desk.nowMs);
     }
 
     private Reply payOut(String seller, String id) {

@@ -31,7 +31,7 @@ class FailedPayoutTest {
     })
     void theSellerHasItAllAgainAndClearingEqualsTheGateway(String news, long cameBackTwice) {
         desk.ledger().upgrade(FeatureLevel.LATEST);
-        Reconciliation state = new Reconciliation(1, desk, new PayoutBooks(desk.ledger()));
+        Reconciliation state = desk.reconciliation();
         desk.sell("s", "USD", "c", Split.whole(1000));
         desk.apply(new LedgerCommand.PayOut("s", "p", "USD", 300));
 

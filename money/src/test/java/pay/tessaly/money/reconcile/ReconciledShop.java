@@ -52,8 +52,9 @@ final class ReconciledShop {
     }
 
     private void start() {
-        shard = new Orchestrator(history, 1);
-        reconciliation = new Reconciliation(1, history, new CheckoutBooks(shard, () -> Effects.NONE));
+        var checkouts = ReconciledSagas.ofCheckouts(history);
+        shard = checkouts.sagas();
+        reconciliation = checkouts.reconciliation();
         upgrade(level);
     }
 
