@@ -20,6 +20,9 @@ A node at the founder's address doesn't wait for that record to commit, so that 
 with another address waits for three answers, a second apart, before it claims the place. The gap that remains needs two live,
 empty gateways that take the same key, and a directory that is down for those seconds.
 
+**Only the first row's id on record.** An adapter may number its operations, so the first reference counts too. A cluster of 0.3 lacks that. Release 0.4 had its nodes vote on it, which
+[a shared mistake wins](bugs/first-upgraded-node-names-the-account.md). Now the gateway must show one of the books' newest captures, or an operator must confirm it.
+
 **Wait, don't exit.** A wrong gateway used to stop the process. But an empty page can be another call's answer, and a node that
 waits still votes, and recovers by itself when a proxy is put right. It fails its health check and says why.
 

@@ -16,7 +16,7 @@ Only the last was built. The others were ruled out on paper, by costs known befo
 | Match in the leader's memory, and save the unmatched rows whole | Every row in flight, at about 100 bytes, goes through the log at each save: megabytes a shard |
 | **The same, but save only the unmatched rows' numbers** | About a byte a row. A new leader reads the feed again from the lowest, and takes only those |
 
-A row that waits for over a minute is saved whole, or one stuck saga would send every new leader back by days.
+A row that waits for over a minute is saved whole, or one stuck saga would send every new leader back by days. Since 0.5 that [has a bound](bounded-reconciliation.md).
 
 Waiting rows are two longs in a primitive table, keyed by a 64-bit fingerprint of id, type, currency and amount, and
 stay packed in the batch that they came in. They live a second or two, which as objects is just long enough to be

@@ -6,8 +6,8 @@
 
 **Cause.** The check read on after a short page, and never asked why it had been short.
 
-**Fix.** It reads the rows that it has seen again in one page, which must hold them all. The manual names the page's size. A cap above the number of rows in the sandbox's feed [still can't show](capped-feed-passes-on-a-short-account.md).
+**Fix.** It reads the rows that it has seen again in one page, which must hold them all. The manual names the page's size. A cap above the number of rows in the sandbox's feed can't show, so [nodes now read on](capped-feed-passes-on-a-short-account.md) after a capped page.
 
 **Cost.** One more read.
 
-**Test.** `CarelessAdapterTest.aPageMustBeFullUnlessItEndsTheFeed`.
+**Test.** `CarelessAdapterTest.aPageMustHaveTheRowsThatWereAskedFor`.

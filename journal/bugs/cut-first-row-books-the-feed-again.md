@@ -7,14 +7,14 @@ A chargeback that was cut in the last row of a full page became an `unknown_row`
 
 **Cause.** A page's last row was taken to end where the page did. And one reading of row 1 was enough to name a new feed, which is meant for a simulator that has started empty.
 
-**Fix.** Each of three rules stops the first case. None changes where a row is taken to end.
+**Fix.** Each of three rules stops the first case.
 
 - A page that only the connection's close has ended is read twice, and the longer counts.
-- A last row that no line break ends, and that lacks a cell or ends with its amount, is asked for alone, since a proxy can give a cut answer a length. If it goes on there, the page ends before it, and isn't the feed's end.
+- A page's last row is asked for alone, since a proxy can give a cut answer a length. If it differs there, the page ends before it, and isn't the feed's end.
 - Another first row counts only when two answers in a row give it.
 
-**What stays.** A page that is cut in its header, after a row's amount or between two rows is valid CSV. If a proxy gives it a length, or both reads are cut, it passes for the feed's end until the next poll. No row is lost or misread by that. Asking again [cost too much](rate-limited-feed-is-never-read.md). `BrokenOffPagesTest.aPageThatAProxyHasCutBetweenRowsAndGivenALengthIsNotTheEnd` is expected to fail.
+A page that is cut between two rows is valid CSV, and in 0.4 passed for the feed's end until the next poll. Asking again at once had [cost too much](rate-limited-feed-is-never-read.md). Now [the end counts once two polls have shown it](../feed-parser.md#confirming-the-end).
 
-**Cost.** An adapter that gives no length serves each page twice. One whose pages end with an amount and no line break gets one more small request for each that has rows. A new reader of the feed asks for row 1 twice.
+**Cost.** An adapter that gives no length serves each page twice. The feed vouches for a time that is a second older. A new reader of the feed asks for row 1 twice.
 
-**Test.** `BrokenOffPagesTest.anAnswerThatBreaksOffGivesNoWrongRowAndNoEnd` cuts at every byte. `FeedReaderTest.aMarkThatOnlyOneReadGivesNamesNoFeed`.
+**Test.** `BrokenOffPagesTest.anAnswerThatBreaksOffGivesNoWrongRowAndNoEnd` cuts at every byte. `FeedReaderTest.anEndThatOnlyOneAnswerShowsIsNotBelieved` and `aMarkThatOnlyOneReadGivesNamesNoFeed`, and the simulation's `careless-feed-reconcile` suite.

@@ -10,4 +10,4 @@
 
 **Cost.** Two more changes of thread for such a page, and for each further request.
 
-**Test.** `FeedReadingTest.aLargePageIsCutOffTheReactorAndAnsweredOnIt`.
+**Test.** `FeedReadingTest.aLargePageIsParsedOffTheReactorAndAnsweredOnIt`.

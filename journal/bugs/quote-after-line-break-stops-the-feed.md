@@ -15,5 +15,7 @@ Only a further request for every page would show it. Likewise an unquoted refere
 
 **Cost.** One request for each row whose end is in doubt, one after another, and a second at the page's end. Ordinary rows and usual texts cost none. That stopped feeds of valid CSV: see [stray-errors-stop-a-feed-with-addresses](stray-errors-stop-a-feed-with-addresses.md).
 
+**Since then** [a strict parse](../feed-parser.md) has replaced these rules.
+
 **Test.** In `FeedReadingTest`: `aTextInTheLastCellHidesNoRowAndSpoilsNone`, and `noTextStopsTheFeedOrHidesARowOrChangesItsMoney`, which reads 200,000 random feeds.
 The older tests' adapter gave its whole page to every request. It now heeds `after` and `limit`, and two of them expect the true rows where they had accepted a hidden row or a break.

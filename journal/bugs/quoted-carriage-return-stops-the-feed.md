@@ -8,4 +8,6 @@
 
 **Fix and cost** are those of [quote-after-line-break-stops-the-feed](quote-after-line-break-stops-the-feed.md). The feed no longer uses that parser.
 
+**Since then** [a strict parse](../feed-parser.md) has replaced these rules.
+
 **Test.** `FeedReadingTest.aTextInTheLastCellHidesNoRowAndSpoilsNone`.

@@ -7,9 +7,8 @@ A slow adapter without that line break fell behind.
 
 **Cause.** Each of the three second reads followed its first at once, and started over when it failed. And every page without a last line break had one.
 
-**Fix.** The first answer is kept, and the next read's counts as the second. A last row that has all its cells, and one after its amount, isn't asked for again, since a cut can't have changed what is read of it.
+**Fix.** A request that follows another in one read is tried again after pauses of 250 ms to 2 s. Release 0.4 kept the first answer for the next read instead, which [the strict parse](../feed-parser.md) has replaced.
 
-**Cost.** Up to 16 pages in memory for each feed. A page with a length that is cut in `created_at` passes for the feed's end until the next poll, as it did in 0.3.
-A feed that has no column after the amount, no last line break and such a limit is read on, but is known to be at its end only after a poll that brings no new row.
+**Cost.** Under such a limit a page takes a pause longer.
 
-**Test.** `BrokenOffPagesTest.aFeedThatRefusesEveryFurtherRequestIsReadToItsEnd`, `FeedReaderTest.aFeedThatAllowsNoBurstIsNamed`.
+**Test.** `BrokenOffPagesTest.aFeedThatRefusesEveryRequestThatFollowsAnotherAtOnceIsReadToItsEnd`, `FeedReaderTest.aFeedThatAllowsNoBurstIsNamed`.

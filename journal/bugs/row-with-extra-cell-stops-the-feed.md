@@ -14,4 +14,6 @@ While there: a long id was cut inside a character, so it was read back from stor
 
 **Cost.** One more pass over each row's cells, to look for a line break.
 
+**Since then** [a strict parse](../feed-parser.md) has replaced these rules.
+
 **Test.** `FeedReadingTest`: `noRowAndNoByteOrderMarkHidesTheNextRow`, `twoStrayQuotesHideNoRowBetweenThem` and `aLongIdIsStoredAsItWasRead`.

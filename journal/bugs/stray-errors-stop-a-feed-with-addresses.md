@@ -15,4 +15,6 @@ If a further request fails, the rows that are sure are handed over, and the iter
 
 **Cost.** A page that isn't well-formed still costs a request for each doubtful row before its last flaw. An adapter that doesn't quote can have a forged row pass in the middle of a page, if it opens a quote that a later row's text closes: that page is valid CSV.
 
+**Since then** [a strict parse](../feed-parser.md) has replaced these rules.
+
 **Test.** `FeedReadingTest.aWellFormedPageCostsNoRequestForEachRow` and `aFurtherReadThatFailsKeepsTheSureRowsAndIsNotTheEnd`, and `FeedReaderTest.anUnfinishedPageMovesTheFeedOnAndIsNotItsEnd`.

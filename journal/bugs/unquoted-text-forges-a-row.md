@@ -1,11 +1,15 @@
 # unquoted-text-forges-a-row
 
-**Found by** a model's reading of the fix of [quote-after-line-break-stops-the-feed](quote-after-line-break-stops-the-feed.md). It is open.
+**Found by** a model's reading of the fix of [quote-after-line-break-stops-the-feed](quote-after-line-break-stops-the-feed.md).
 
 **How it showed.** In a unit test, an adapter quotes nothing, and a text in the feed's last row has a line that is a whole row with the next `seq`. That line is read as a row, in the place of the true next one.
 
 **Cause.** The page is valid CSV with one more row.
 
-**What was tried.** No rule on the page's bytes can tell. Asking for every page's last row alone would, at a further request for each poll. That wasn't built.
+**Fix.** No rule on the page's bytes can tell. So [every page's last row is asked for alone](../feed-parser.md), and a row that the gateway doesn't give that way is none. The text's own row becomes an `unknown_row`.
 
-**Test.** `FeedReadingTest.noRowComesFromTheLastRowsUnquotedText`, which is expected to fail.
+**What stays.** In the middle of a page, an adapter that quotes nothing could have one text open a quote that swallows a row, and another close it and imitate that row. That page is valid CSV with every `seq` in turn.
+
+**Cost.** One small request for each page with rows.
+
+**Test.** `FeedReadingTest.noRowComesFromTheLastRowsUnquotedText`, and the fuzz test `noTextStopsTheFeedOrHidesARowOrChangesItsMoney`, which now puts such texts in the last row too.

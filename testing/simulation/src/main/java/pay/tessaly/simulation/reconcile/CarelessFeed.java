@@ -39,7 +39,7 @@ public final class CarelessFeed {
                 .collect(Collectors.joining("", lines.getFirst() + '\n', ""));
         if (time.nowMs() >= nextCutMs && lines.size() > 1) {
             nextCutMs = time.nowMs() + time.between(2000, 6000);
-            page = page.substring(0, (int) time.between(0, page.length() - 1));
+            page = page.substring(0, time.random().nextInt(page.length()));
             time.count("pages of the feed that were cut", 1);
         }
         return new Response(200, answer.headers(), page.getBytes(UTF_8));

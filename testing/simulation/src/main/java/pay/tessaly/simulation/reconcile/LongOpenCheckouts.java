@@ -48,7 +48,7 @@ public final class LongOpenCheckouts implements Scenario {
             time.passMs(8000);
             Violation.unless(fewRowsWait(), "the rows of open checkouts stay in memory");
         }
-        time.afterMs(time.between(0, world.shape().faultyMs()), this::heal);
+        time.afterMs(time.random().nextLong(world.shape().faultyMs()), this::heal);
     }
 
     private boolean fewRowsWait() {

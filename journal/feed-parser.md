@@ -1,0 +1,47 @@
+# Where a row of the feed ends, and where the feed does
+
+**Problem.** The feed's own parser guessed where the rows of invalid CSV end, by rules that about twenty bugs had added one by one. Three bugs stayed open, since no rule on a page's bytes can tell them from a true page:
+[a text that imitates a row](bugs/unquoted-text-forges-a-row.md), [an adapter that caps its pages](bugs/capped-feed-passes-on-a-short-account.md), and [a page that a proxy has cut between rows](bugs/cut-first-row-books-the-feed-again.md).
+One decision also rested on a regular expression over the parser's own error text.
+
+**Choice.** FastCSV parses each page, and the gateway is asked for the facts that the page lacks.
+
+- A false or a swallowed row puts the next `seq` out of order, unless it is in the last record. So that record is asked for alone, and vouches for the page. If it differs, the reader steps back until one agrees.
+- A row that spoils its page is read alone, so HTTP frames it. The page size then starts again at 1 and doubles. Halving from 10,000 would cost 14 requests and megabytes for each bad row.
+- A record with too many or too few cells doesn't spoil its page. It is an `unknown_row`.
+- A short page is the end only if it is empty, or the gateway has served a longer one.
+- Whether a row lacks only a known type is a field of the row.
+
+## Confirming the end
+
+| Option | Why not |
+| --- | --- |
+| Only an empty page is the end | A busy feed never has one, so it would never vouch for a payment in doubt |
+| Ask again at once after a short page | At 90,000 rows a second the page has filled before the second answer comes, so two answers never agree |
+| Read every page twice, side by side | It doubles the feed's traffic, and one fault would cut both |
+| Start each page at the last known row, which must be there | It would also catch an adapter that keeps answering with the header alone. But a page that is read ahead has no such row, and a cut after it still passes |
+| **The next poll is the second witness** | It takes no further request. The end counts as of the earlier of two answers, which makes the feed's word a second older |
+
+Two cut answers in a row, each with a length, still pass for the end until the next whole one. So does an adapter that serves only the header for a while, which nothing tells from a feed that lags.
+
+## Figures
+
+One thread's CPU for reading a page into rows, with the gateway's answers ready in memory. The two builds ran in turn, three times each, on cores of their own. The table has the range.
+
+| Page | 0.4.0, ns a row | Now |
+| --- | --- | --- |
+| 10,000 plain rows | 2,482 to 2,616 | 425 to 516 |
+| 10,000 rows with a quoted cell of two lines | 3,141 to 3,602 | 552 to 617 |
+| 10 plain rows | 2,336 to 2,578 | 1,991 to 2,149 |
+
+At 100,000 rows a second that is a twentieth of a core, where it was a quarter.
+
+**Cost.** Each page with rows takes one more small request. A row with an unquoted line break takes two to four, where the guesses mostly took none, so a feed of only such rows is read at one row a request.
+A rate limit may refuse every request that follows another, so those are tried again after pauses. That replaces the answers that were kept from one read to the next.
+A node's check of the gateway's identity and its canaries take one unconfirmed page, since each checks what it sees in another way.
+
+## What went wrong
+
+- The old fuzz test failed at once on a quoted carriage return. FastCSV 4.1.0 runs such a row into the next, which had been [a reason to write a parser](bugs/quoted-carriage-return-stops-the-feed.md). Release 4.4.1 of the library reads it rightly.
+- Two tests' feeds answered only `after=0`. To the new reader that looks like forged rows, which is right.
+- `check-gateway` looks at the feed's last 50 operations while its other checks add more. Once reads took longer, it lost that race, so it now looks first.
