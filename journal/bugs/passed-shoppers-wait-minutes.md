@@ -12,7 +12,11 @@ The script that first showed it still had 37 of 2,468 late, at up to 67 s. A ref
 
 In another run one node never met enough refusals for a limit, since the other two had closed first, and 3,283 checkouts timed out. So `RefusalBursts` takes any sudden burst for a hint of the rate.
 
-**Cost.** After a burst of refusals that was no limit, a shop with many waiting shoppers gets 429 for most orders that allow a challenge, for about half a minute. At the limit, shoppers who walk away hold their places until they expire. A new leader counts those that it inherits only from their next read, within 30 s.
+A new leader counted the shoppers that it inherited only from their next read, up to 30 s later, and meanwhile took a second crowd. The test met that in 2 seeds of 8, whenever the shard went back to its preferred leader during the sale: 1,244 or 1,412 shoppers were taken, where 675 fit.
+The size of the shard's index of challenges now stands in for them until they are met. With the leader killed during the sale, 8 seeds took 1,154 to 1,622 shoppers without this, and 802 to 1,140 with it. What is over 675 comes before the new leader
+has met the limit. One seed without a crash took only 309; we didn't find out why.
+
+**Cost.** After a burst of refusals that was no limit, a shop with many waiting shoppers gets 429 for most orders that allow a challenge, for about half a minute. At the limit, shoppers who walk away hold their places until they expire. For 35 s a new leader also counts some shoppers who had just passed.
 
 **What is left.** A gateway that has refused a node nothing has shown it no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
 Once they are accepted, no order of calls can help. In the test, 1,000 unreported passes need a read and a capture each, and the gateway then takes 20 calls a second: 100 s. Until that moment it has answered just as an unlimited one would.

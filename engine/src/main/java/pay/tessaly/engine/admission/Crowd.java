@@ -46,6 +46,11 @@ public final class Crowd {
         calls.addAndGet(-callsOf(captures));
     }
 
+    /** Counts this many more shoppers, or fewer, of whom a new leader knows only that they may be waiting. */
+    public void expect(long unmet) {
+        calls.addAndGet(unmet * MIN_CALLS);
+    }
+
     static int callsOf(int captures) {
         return Math.max(MIN_CALLS, 1 + captures);
     }

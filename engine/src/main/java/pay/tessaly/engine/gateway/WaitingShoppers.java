@@ -41,6 +41,9 @@ public final class WaitingShoppers {
     /** One that waits longer for such a place misses its turn, since the deadlines behind it must not wait. */
     private static final long MAX_WAIT_MS = 1000;
 
+    /** By then a new leader has read every shopper that it inherited, with time for a queue. */
+    private static final long ALL_MET_MS = Challenge.LOOK_EVERY_MS + 5000;
+
     private static final int READS_FOR_A_RETURN = 5;
 
     /** A read that is refused is repeated this often before it is left to the next. */
@@ -80,6 +83,11 @@ public final class WaitingShoppers {
     /** The captures that each will bring, by its id's hash: a collision only leaves one uncounted. */
     private final Int2IntMap crowd = new Int2IntOpenHashMap();
 
+    /** At most this many were parked before this term, and have yet to be met. */
+    private long unmet;
+
+    private final long ledSinceMs;
+
     private final ArrayDeque<LastLook> unqueuedLastLooks = new ArrayDeque<>();
     private int queuedLastLooks;
 
@@ -96,6 +104,7 @@ public final class WaitingShoppers {
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         this.mustWait = mustWait;
+        ledSinceMs = dispatcher.loop().wallMs();
     }
 
     /** @param mustWait whether a restored cluster has yet to learn what became of a checkout */
@@ -103,7 +112,16 @@ public final class WaitingShoppers {
             Orchestrator orchestrator, CallDispatcher dispatcher, Predicate<String> mustWait) {
         WaitingShoppers shoppers = new WaitingShoppers(orchestrator, dispatcher, mustWait);
         dispatcher.onStrayAuthorization(shoppers::calledBack);
+        shoppers.expect(orchestrator.parkedHolds().mostUrgent());
+        if (shoppers.unmet > 0) {
+            dispatcher.leader().later(ALL_MET_MS, () -> shoppers.expect(0));
+        }
         return shoppers;
+    }
+
+    private void expect(long shoppers) {
+        capacity().crowd().expect(shoppers - unmet);
+        unmet = shoppers;
     }
 
     /** Keeps the node's {@link Crowd} up to date. A new leader meets each of those that it inherits at their next read. */
@@ -115,6 +133,8 @@ public final class WaitingShoppers {
         int hash = checkout.key().hashCode();
         if (crowd.containsKey(hash)) {
             capacity().crowd().leave(crowd.remove(hash));
+        } else if (unmet > 0 && checkout.awaitsShopper() && checkout.steps().authorization().sinceMs() < ledSinceMs) {
+            expect(unmet - 1);
         }
         if (checkout.awaitsShopper()) {
             int captures = Crowd.capturesOf(checkout);
@@ -126,6 +146,7 @@ public final class WaitingShoppers {
     public void end() {
         crowd.values().forEach((int captures) -> capacity().crowd().leave(captures));
         crowd.clear();
+        expect(0);
     }
 
     /** How many are awake for a read that is still to be made or answered. */

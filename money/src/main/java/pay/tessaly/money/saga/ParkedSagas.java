@@ -45,6 +45,11 @@ public final class ParkedSagas implements Encodable {
         return count;
     }
 
+    /** At most this many of them are urgent. It counts the entries that are left behind too. */
+    public long mostUrgent() {
+        return Math.min(count, urgentDeadlines.size());
+    }
+
     /** No saga of that index is due before this. */
     public long nextDueMs(boolean urgent) {
         return index(urgent).nextDueMs();

@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.admission;
 
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.engine.shard.ShardKinds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,9 +77,16 @@ class ShopperDeadlinesTest extends ShopWorld {
                 .insist("GET", "/v1/checkouts/" + id, "", reply -> into.add(id.charAt(0) + " " + reply.text("status")));
     }
 
-    @Test
-    void onlyAsManyShoppersAreTakenAsCanAllPassAtOnce() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAsManyShoppersAreTakenAsCanAllPassAtOnce(boolean leaderCrashes) {
         front.limit(100);
+        if (leaderCrashes) {
+            int shard = world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).getFirst().id();
+            time.afterMs(
+                    9000,
+                    () -> world.machines().stream().filter(each -> each.leads(shard)).toList().forEach(Machine::kill));
+        }
         List<Reply> waiting = new ArrayList<>();
         for (int i = 0; i < 3000; i++) {
             String path = "/v1/checkouts/w" + i + "?wait=30";
