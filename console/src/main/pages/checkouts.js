@@ -23,6 +23,7 @@ import { searchPage } from "./search.js";
 
 /** @type {Record<string, string>} */
 export const CAUSES = {
+  gateway_id_too_long: "The gateway's id of the operation is too long",
   needs_operator: "Needs an operator to settle it",
   gateway_search_behind: "The gateway's search is behind",
   gateway_mismatch: "The gateway showed another operation",

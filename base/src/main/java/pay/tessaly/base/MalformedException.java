@@ -1,7 +1,7 @@
 package pay.tessaly.base;
 
 /** Bytes that no {@link Encoder} of this version wrote. */
-public final class MalformedException extends RuntimeException {
+public class MalformedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public MalformedException(String message) {

@@ -4,12 +4,15 @@ import java.util.Comparator;
 import java.util.List;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.CallProgress;
+import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
 import tools.jackson.core.JsonGenerator;
 
 /** Why an open payment isn't final yet. Of several that apply, the first is the one to tell. */
 enum Cause {
+    GATEWAY_ID_TOO_LONG("The gateway has an operation for the call, but its id is too long: it may have at most "
+            + GatewayOperation.MAX_ID_CHARS + " characters. The call ends once the adapter gives a shorter one."),
     NEEDS_OPERATOR("A request may have moved money, and nothing can prove that it didn't. "
             + "Unless the gateway comes to answer it, ask the gateway's staff, and then use `tpay stuck settle`."),
     GATEWAY_SEARCH_BEHIND("The gateway's search misses operations that are known to exist, "
@@ -56,6 +59,7 @@ enum Cause {
 
     private static Cause of(CallProgress call) {
         return switch (call.doubt()) {
+            case ID_TOO_LONG -> GATEWAY_ID_TOO_LONG;
             case UNPROVABLE -> NEEDS_OPERATOR;
             case SEARCH_BEHIND -> GATEWAY_SEARCH_BEHIND;
             case MISMATCH -> GATEWAY_MISMATCH;

@@ -49,7 +49,9 @@ public record CallProgress(
         /** The search misses an operation that is known to exist. */
         SEARCH_BEHIND,
         /** No wait can prove that it moved none. */
-        UNPROVABLE;
+        UNPROVABLE,
+        /** The gateway shows an operation whose id is too long. Since V0_5. */
+        ID_TOO_LONG;
 
         static final List<Doubt> ALL = List.of(values());
     }

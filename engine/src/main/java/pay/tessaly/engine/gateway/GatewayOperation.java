@@ -47,6 +47,16 @@ public record GatewayOperation(
     /** A shop sends its shopper there, so no other scheme is passed on. */
     private static final Pattern ACTION_URL = Pattern.compile("(?=.{1,2048}$)(?i:https?)://[!-~]+");
 
+    /** The operation may well be the call's own, but can't be recorded. */
+    static final class IdTooLong extends MalformedException {
+        private static final long serialVersionUID = 1;
+
+        IdTooLong(int chars) {
+            super("an operation's id is too long: it has %d characters, and may have at most %d"
+                    .formatted(chars, MAX_ID_CHARS));
+        }
+    }
+
     /** The operation in a callback. */
     public static GatewayOperation ofCallback(byte[] body) {
         try (JsonParser parser = Json.field(body, "operation", JsonToken.START_OBJECT)) {
@@ -150,8 +160,7 @@ public record GatewayOperation(
             throw new MalformedException("an operation has no id");
         }
         if (id.length() > MAX_ID_CHARS) {
-            throw new MalformedException("an operation's id is too long: it has %d characters, and may have at most %d"
-                    .formatted(id.length(), MAX_ID_CHARS));
+            throw new IdTooLong(id.length());
         }
         return id;
     }

@@ -48,6 +48,8 @@ public sealed interface GatewayResult {
         MISMATCH,
         /** An earlier request with this key is still running, as one of the last leader's may be. */
         STILL_RUNNING,
+        /** The answer has an operation whose id can't be recorded. Like no answer, it settles nothing. */
+        ID_TOO_LONG,
         /** No answer, or one that says nothing. */
         NO_ANSWER
     }
@@ -74,7 +76,7 @@ public sealed interface GatewayResult {
             case Nothing.REJECTED -> Meters.CallResult.REJECTED;
             case Throttled _ -> Meters.CallResult.THROTTLED;
             case Nothing.MISMATCH, Nothing.REFERENCE_TAKEN -> Meters.CallResult.MISMATCH;
-            case Nothing.STILL_RUNNING, Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
+            case Nothing.STILL_RUNNING, Nothing.ID_TOO_LONG, Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
         };
     }
 }

@@ -344,9 +344,10 @@ public final class HttpGateway implements Gateway {
                 case 401 -> complain(kind, purpose, "status 401" + CHECK_ADDRESS);
                 default -> GatewayResult.Nothing.NO_ANSWER;
             };
-        } catch (MalformedException wrong) {
-            return complain(kind, purpose, "a body that can't be used, since " + wrong.getMessage());
-        } catch (JacksonException _) {
+        } catch (GatewayOperation.IdTooLong tooLong) {
+            complain(kind, purpose, "a body that can't be used, since " + tooLong.getMessage());
+            return GatewayResult.Nothing.ID_TOO_LONG;
+        } catch (JacksonException | MalformedException _) {
             return complain(kind, purpose, "a body that isn't an operation" + CHECK_ADDRESS);
         }
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.gateway.CallProgress.Activity;
@@ -67,6 +68,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** The gateway has shown its operation. */
     private boolean shown;
 
+    private boolean idWasTooLong;
     private boolean over;
 
     private Activity activity = Activity.QUEUED;
@@ -161,6 +163,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                 ? Math.max(0, pauseEndMs - dispatcher.loop().nowMs())
                 : 0;
         Doubt doubt = safety != null && pending == null ? safety.doubt() : Doubt.NONE;
+        if (idWasTooLong) {
+            doubt = dispatcher.level().atLeast(FeatureLevel.V0_5) ? Doubt.ID_TOO_LONG : Doubt.UNPROVABLE;
+        }
         return new CallProgress(
                 ref(),
                 activity,
@@ -262,6 +267,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
         lastResult = over ? lastResult : gatewayResult.result();
         shown |= gatewayResult.isOperation();
+        idWasTooLong = !shown && (idWasTooLong || gatewayResult == GatewayResult.Nothing.ID_TOO_LONG);
         if (over) {
             dispatcher.briefings().answeredLate(this, gatewayResult);
         }

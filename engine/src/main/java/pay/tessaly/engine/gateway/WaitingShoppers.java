@@ -133,7 +133,9 @@ public final class WaitingShoppers {
         int hash = checkout.key().hashCode();
         if (crowd.containsKey(hash)) {
             capacity().crowd().leave(crowd.remove(hash));
-        } else if (unmet > 0 && checkout.awaitsShopper() && checkout.steps().authorization().sinceMs() < ledSinceMs) {
+        } else if (unmet > 0
+                && checkout.awaitsShopper()
+                && checkout.steps().authorization().sinceMs() < ledSinceMs) {
             expect(unmet - 1);
         }
         if (checkout.awaitsShopper()) {

@@ -53,7 +53,9 @@ public final class DeadlineIndex implements Encodable {
 
     public long size() {
         return unpaged.size()
-                + cursors.stream().mapToLong(cursor -> PAGE_ENTRIES - cursor.taken).sum();
+                + cursors.stream()
+                        .mapToLong(cursor -> PAGE_ENTRIES - cursor.taken)
+                        .sum();
     }
 
     /** The earliest deadline, or {@link Long#MAX_VALUE}. */

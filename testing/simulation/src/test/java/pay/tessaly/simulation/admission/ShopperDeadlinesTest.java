@@ -1,7 +1,5 @@
 package pay.tessaly.simulation.admission;
 
-import pay.tessaly.simulation.world.Machine;
-import pay.tessaly.engine.shard.ShardKinds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
 import tools.jackson.databind.json.JsonMapper;
@@ -82,10 +82,17 @@ class ShopperDeadlinesTest extends ShopWorld {
     void onlyAsManyShoppersAreTakenAsCanAllPassAtOnce(boolean leaderCrashes) {
         front.limit(100);
         if (leaderCrashes) {
-            int shard = world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).getFirst().id();
+            int shard = world.placement()
+                    .orElseThrow()
+                    .shards(ShardKinds.CHECKOUT)
+                    .getFirst()
+                    .id();
             time.afterMs(
                     9000,
-                    () -> world.machines().stream().filter(each -> each.leads(shard)).toList().forEach(Machine::kill));
+                    () -> world.machines().stream()
+                            .filter(each -> each.leads(shard))
+                            .toList()
+                            .forEach(Machine::kill));
         }
         List<Reply> waiting = new ArrayList<>();
         for (int i = 0; i < 3000; i++) {
