@@ -38,6 +38,8 @@ public final class Main {
         int status = tpay.setExpandAtFiles(false)
                 .setUsageHelpWidth(HELP_COLUMNS)
                 .setParameterExceptionHandler((misuse, _) -> explain(misuse))
+                .registerConverter(long.class, Main::wholeNumber)
+                .registerConverter(Long.class, Main::wholeNumber)
                 .registerConverter(CpuSet.class, CpuSet::parse)
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command))
                 .execute(arguments);
@@ -75,6 +77,16 @@ public final class Main {
         } catch (IllegalArgumentException unreadable) {
             System.err.println("tpay: " + Trust.VARIABLE + ": " + unreadable.getMessage());
             System.exit(1);
+        }
+    }
+
+    /** Nearly all of these are amounts. */
+    private static long wholeNumber(String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException _) {
+            throw new CommandLine.TypeConversionException("'" + text
+                    + "' is not a whole number of up to 18 digits; an amount is in minor units, such as cents");
         }
     }
 

@@ -7,14 +7,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.finance.Times;
 import pay.tessaly.api.reconcile.Assessment;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
@@ -97,11 +96,9 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         @Override
         public Instant convert(String text) {
             try {
-                return text.contains("T")
-                        ? Instant.parse(text)
-                        : LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
-            } catch (DateTimeParseException _) {
-                throw new CommandLine.TypeConversionException("write it as 2027-01-31 or 2027-01-31T18:00:00Z");
+                return Instant.ofEpochMilli(Times.startMs("it", text));
+            } catch (Problem wrong) {
+                throw new CommandLine.TypeConversionException(wrong.getMessage());
             }
         }
     }

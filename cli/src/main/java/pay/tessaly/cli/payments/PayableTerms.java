@@ -1,10 +1,11 @@
 package pay.tessaly.cli.payments;
 
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.finance.Times;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.client.Order;
 
@@ -27,11 +28,12 @@ final class PayableTerms {
             return switch (terms) {
                 case null -> leg;
                 case "release" -> leg.withPayableOnRelease();
-                default -> leg.withPayableAt(OffsetDateTime.parse(terms).toInstant());
+                default ->
+                    leg.withPayableAt(Instant.ofEpochMilli(
+                            Times.timeMs("--payable", terms, "release, or a time such as 2027-02-01T00:00:00Z")));
             };
-        } catch (DateTimeParseException _) {
-            throw CommandFailure.misuse(
-                    "--payable takes release, or a time such as 2027-02-01T00:00:00Z, not " + terms);
+        } catch (Problem wrong) {
+            throw CommandFailure.misuse(String.valueOf(wrong.getMessage()));
         }
     }
 }

@@ -7,8 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.http.WebUrls;
 import pay.tessaly.load.plan.Part;
 import pay.tessaly.load.report.Report;
 import pay.tessaly.load.workload.InvalidWorkloadException;
@@ -107,10 +107,11 @@ public final class LoadCommand implements Callable<Integer> {
     private LoadRun.Options checkedOptions() {
         require(base > 0 && Double.isFinite(base), "--base must be a positive number, not " + base);
         require(threads >= 0 && threads <= MAX_THREADS, "--threads must be from 1 to " + MAX_THREADS);
-        Stream.concat(nodes.stream(), gateways.stream())
-                .forEach(url -> require(
-                        url.getHost() != null && String.valueOf(url.getScheme()).matches("https?"),
-                        "expected a URL such as http://127.0.0.1:7101, not " + url));
+        nodes = nodes.stream().map(url -> base("--url", url)).toList();
+        gateways = gateways.stream().map(url -> base("--gateway", url)).toList();
+        gateways.forEach(url -> require(
+                url.getHost() != null,
+                "the JDK's HTTP client can't call a host such as that of " + url + "; give its address"));
         require(
                 json == null
                         || (!Files.isDirectory(json)
@@ -130,6 +131,14 @@ public final class LoadCommand implements Callable<Integer> {
         String value = System.getenv().getOrDefault(name, "");
         require(!value.isBlank(), name + " is not set in the environment");
         return value;
+    }
+
+    private URI base(String flag, URI written) {
+        try {
+            return WebUrls.parseBase(written.toString());
+        } catch (IllegalArgumentException wrong) {
+            throw new ParameterException(spec.commandLine(), flag + ' ' + wrong.getMessage(), wrong);
+        }
     }
 
     private void require(boolean holds, String otherwise) {

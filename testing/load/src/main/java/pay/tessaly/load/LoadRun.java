@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import pay.tessaly.http.EventLoops;
+import pay.tessaly.http.WebUrls;
 import pay.tessaly.load.audit.Audit;
 import pay.tessaly.load.audit.Outcomes;
 import pay.tessaly.load.exchange.Peers;
@@ -203,7 +204,7 @@ public final class LoadRun {
 
     private long skewUs() {
         boolean oneMachine = Stream.concat(nodeUrls.stream(), gatewayUrls.stream())
-                .allMatch(url -> url.getHost().matches("localhost|127\\.[0-9.]+|\\[::1]"));
+                .allMatch(url -> WebUrls.hostOf(url).matches("localhost|127\\.[0-9.]+|\\[::1]"));
         return oneMachine ? ONE_MACHINE_SKEW_US : MANY_MACHINES_SKEW_US;
     }
 

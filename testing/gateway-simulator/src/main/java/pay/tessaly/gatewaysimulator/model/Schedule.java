@@ -37,7 +37,8 @@ public record Schedule(
             throw new IllegalArgumentException("key_ttl_s must be positive");
         }
         for (URI node : callbacks == null ? List.<URI>of() : callbacks) {
-            if (node.getHost() == null || !List.of("http", "https").contains(String.valueOf(node.getScheme()))) {
+            if (node.getRawAuthority() == null
+                    || !List.of("http", "https").contains(String.valueOf(node.getScheme()))) {
                 throw new IllegalArgumentException("a callback must be an http or https URL, not " + node);
             }
         }
