@@ -21,6 +21,9 @@ have a tagged section for each part, and a section that isn't read to its end is
 | How does a child know a handover's form? | A mark at its start, as an image has; or a field of its records | A field. An old handover starts with minus the number of restores, so a shard that was restored four times would have looked like level 4 |
 | A parent at level 4, and its child still at 3 | Refuse the split until both have risen; or the child follows | The child's leader proposes the parent's level ahead of the last piece. A split is never taken back, and no log should wait for another |
 
+The first version had a hole. Below a part's level its section wasn't written and its callers were refused, but its duty still ran. So a simulated cluster of 0.2 built a search index that its images lacked,
+and 3 of 16 seeds of `upgrade-books-0.2` failed with replicas apart. A new part's duty would have done the same beside nodes of 0.4.0. Such a duty now rests, and a command for a part below its level halts the replica at once.
+
 ## The test
 
 The suite `parts` takes one busy cluster through a split at the old level, an upgrade, a restart, moves, another split and a restore. It asks the node for the parts, so it has no list.

@@ -22,3 +22,6 @@ plant part-stays-empty parts search/SearchDuty 'indexer.step() &&' 'false &&'
 # A change that isn't in the log.
 plant query-changes-state parts reconcile/Reconciler 'ReconcileQuery query = ReconcileQuery.read(in);' \
   'ReconcileQuery query = ReconcileQuery.read(in); state.atGateway().add("USD", 1);'
+
+# A duty that runs before its part exists.
+plant duty-before-its-level upgrade-0.2 part/Duties 'level.atLeast(tag.since())' true

@@ -2,7 +2,7 @@ package pay.tessaly.engine.part;
 
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.money.part.PartTag;
@@ -42,7 +42,16 @@ public final class Duties {
         return duty;
     }
 
-    void forEach(Consumer<Duty> action) {
-        byTag.values().forEach(action);
+    /** A part that the shard lacks as yet must propose nothing, since its replicas may run the last release. */
+    void tick(FeatureLevel level) {
+        byTag.forEach((tag, duty) -> {
+            if (level.atLeast(tag.since())) {
+                duty.tick();
+            }
+        });
+    }
+
+    void end() {
+        byTag.values().forEach(Duty::end);
     }
 }

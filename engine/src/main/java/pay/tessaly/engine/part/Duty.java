@@ -19,7 +19,7 @@ public interface Duty {
     /** Called once the state has every write that was acknowledged before the query was sent. */
     void read(Decoder query, Consumer<Answer> reply);
 
-    /** Called about ten times a second. */
+    /** Called about ten times a second, once the shard is at its part's level. */
     void tick();
 
     void end();

@@ -86,7 +86,7 @@ public final class ShardLeader implements LeaderRole {
         Duties ending = duties;
         duties = null;
         if (ending != null) {
-            ending.forEach(Duty::end);
+            ending.end();
         }
     }
 
@@ -161,7 +161,7 @@ public final class ShardLeader implements LeaderRole {
         if (duties != null && state.ownership().isFilling()) {
             duties.of(PartTag.SPLITS).tick();
         } else if (duties != null) {
-            duties.forEach(Duty::tick);
+            duties.tick(state.level());
         }
     }
 

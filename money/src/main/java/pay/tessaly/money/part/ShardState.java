@@ -45,7 +45,7 @@ public final class ShardState implements Encodable {
         }
         PartTag tag = PartTag.take(command);
         Part part = byTag.get(tag);
-        if (part == null) {
+        if (part == null || !level.atLeast(tag.since())) {
             throw MalformedException.unknown("part of this shard", tag.number());
         }
         return part.apply(command, nowMs, effects);
