@@ -7,6 +7,8 @@ import pay.tessaly.api.events.EventViews;
 import pay.tessaly.backoffice.events.DeliveryPositions;
 import pay.tessaly.backoffice.events.EventsDuty;
 import pay.tessaly.backoffice.events.Receiver;
+import pay.tessaly.backoffice.events.ReleaseCourier;
+import pay.tessaly.backoffice.events.ReleaseReceiver;
 import pay.tessaly.backoffice.payouts.RunDriver;
 import pay.tessaly.backoffice.reconcile.ReconcileContext;
 import pay.tessaly.backoffice.reconcile.ReconciliationPart;
@@ -63,7 +65,9 @@ record ShardDuties(
     private Duties ofCheckouts(Stint stint) {
         Orchestrator orchestrator = state.part(Orchestrator.class);
         int stretchBytes = config.node().logSegmentBytes();
-        return ofBothKinds(new CheckoutLeader(site, stint, orchestrator, state.part(LaterSearches.class)), stint)
+        var sagas = new CheckoutLeader(site, stint, orchestrator, state.part(LaterSearches.class));
+        return ofBothKinds(sagas, stint)
+                .with(PartTag.RELEASES, new ReleaseReceiver(site.shard().id(), state.ownership(), sagas))
                 .with(
                         PartTag.SEARCH,
                         new SearchDuty(site, stint, orchestrator, state.part(StoredRuns.class), stretchBytes))
@@ -75,7 +79,11 @@ record ShardDuties(
         LedgerDuties.Factory backOffice = (leader, takeSpare) -> new BackOffice(
                 new RunDriver(site.reactor(), leader, site.shard().id(), ledger.finance(), takeSpare),
                 new Verifier(site.reactor(), site.shard().id(), verifying));
-        return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint);
+        return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint)
+                .with(
+                        PartTag.RELEASES,
+                        new ReleaseCourier(
+                                site.reactor(), stint, ledger.pending().untold()));
     }
 
     private Duties ofBothKinds(SagaLeader sagas, Stint stint) {
@@ -104,10 +112,7 @@ record ShardDuties(
 
     @Override
     public OldWork finishOldWork(Leader leader) {
-        return isLedger()
-                ? OldWork.NONE
-                : new InheritedOutbox(
-                        site, leader, state.part(Orchestrator.class).outbox());
+        return isLedger() ? OldWork.NONE : new InheritedOutbox(site, leader, state.part(Orchestrator.class));
     }
 
     private record BackOffice(RunDriver runs, Verifier verifier) implements LedgerDuties {

@@ -15,6 +15,7 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.pending.ReleaseEvents;
 import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Ownership;
@@ -41,6 +42,7 @@ public final class ShardStates {
         Orchestrator orchestrator = checkouts.sagas();
         List<Part> parts = List.of(
                 orchestrator,
+                new ReleaseEvents(history, orchestrator),
                 new ReconciliationPart(checkouts.reconciliation()),
                 new DeliveryPositions(),
                 new StoredRuns(history),
@@ -50,8 +52,11 @@ public final class ShardStates {
 
     private static ShardState ofLedger(Shard shard, ShardHistory history, int ledgerShards) {
         var ledger = ReconciledSagas.ofLedger(shard.id(), history, Balances.IN_MEMORY / ledgerShards);
-        List<Part> parts =
-                List.of(ledger.sagas(), new ReconciliationPart(ledger.reconciliation()), new DeliveryPositions());
+        List<Part> parts = List.of(
+                ledger.sagas(),
+                ledger.sagas().pending().untold(),
+                new ReconciliationPart(ledger.reconciliation()),
+                new DeliveryPositions());
         return new ShardState(parts, Ownership.WHOLE, new Effects());
     }
 }

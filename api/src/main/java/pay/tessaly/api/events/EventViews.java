@@ -101,7 +101,10 @@ public final class EventViews {
             case Stored.RELEASED_FUNDS -> {
                 Funds funds = Funds.read(in);
                 yield new Event.View(
-                        "funds.released", key, funds.releasedAtMs(), json -> PendingRoutes.view(funds, json));
+                        "funds.released",
+                        Funds.nameOf(funds.checkout(), funds.seller()),
+                        funds.releasedAtMs(),
+                        json -> PendingRoutes.view(funds, json));
             }
             default -> throw MalformedException.unknown("event", event.kind());
         };

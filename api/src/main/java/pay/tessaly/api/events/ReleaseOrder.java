@@ -26,7 +26,7 @@ import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /**
- * A release is its seller's shard's event, and the sale is its checkout's shard's. So before releases go out, this looks at
+ * A release from before V0_5 is its seller's shard's event, and the sale is its checkout's shard's. So before those go out, this looks at
  * what the reader has yet to get from their checkouts' shards.
  */
 record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> reached) {
@@ -38,7 +38,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
     /** In this order, so that a sale that ends in between is among the unread events. */
     void mustWait(List<Event> events, Consumer<Boolean> then) {
         List<Funds> released = events.stream()
-                .filter(event -> event.kind() == Stored.RELEASED_FUNDS)
+                .filter(event -> isOnLedger(event))
                 .map(ReleaseOrder::fundsOf)
                 .toList();
         hasOpenSale(released, isOpen -> {
@@ -76,12 +76,8 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
 
     /** A checkout that was lost with its shard has no event to wait for. */
     private static boolean isBeingPosted(Funds funds, Decoder found) {
-        if (found.choice(Verdict.ALL) != Verdict.OK) {
-            return false;
-        }
-        Checkout checkout = Checkout.read(funds.checkout(), found);
-        int leg = checkout.order().legOf(funds.seller());
-        return leg >= 0 && checkout.isSold(leg) && !checkout.hasEnded(leg);
+        return found.choice(Verdict.ALL) == Verdict.OK
+                && funds.awaitsEventOfSale(Checkout.read(funds.checkout(), found));
     }
 
     private void hasUnreadSale(List<Funds> released, Consumer<Boolean> then) {
@@ -114,8 +110,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
     static List<Event> beforeLaterRefunds(List<Event> page) {
         List<Event> ordered = new ArrayList<>(page.size());
         for (Event event : page) {
-            ordered.add(
-                    event.kind() == Stored.RELEASED_FUNDS ? placeOf(fundsOf(event), ordered) : ordered.size(), event);
+            ordered.add(isOnLedger(event) ? placeOf(fundsOf(event), ordered) : ordered.size(), event);
         }
         return ordered;
     }
@@ -138,6 +133,10 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
     private static boolean isEndOfLegs(Event event) {
         return event.kind() == Stored.CHECKOUT
                 && Checkout.read(event.key(), new Decoder(event.value())).perLeg() != null;
+    }
+
+    private static boolean isOnLedger(Event event) {
+        return event.kind() == Stored.RELEASED_FUNDS && Stored.idIn(event.key()).isEmpty();
     }
 
     private static Funds fundsOf(Event release) {

@@ -5,13 +5,17 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.pending.ReleaseEvents;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.statement.LedgerQuery;
 import tools.jackson.core.JsonGenerator;
 
@@ -23,6 +27,8 @@ public final class PendingRoutes {
             new Route("POST", LEG + "/release", Access.CHECKOUT, PendingRoutes::release),
             new Route("GET", LEG + "/funds", Access.READ, PendingRoutes::read),
             new Route("GET", "/v1/sellers/{seller}/pending-funds", Access.READ, PendingRoutes::list));
+
+    private static final String UNTOLD = "the release is on its way to its checkout's shard; send it again";
 
     private PendingRoutes() {}
 
@@ -43,7 +49,7 @@ public final class PendingRoutes {
                                     "outcome_unknown",
                                     "the leg's sale is on its way to the ledger; send it again");
                         }
-                        exchange.json(200, json -> view(Funds.read(answer), json));
+                        showOnceTold(exchange, answer, new Problem(504, "outcome_unknown", UNTOLD));
                     });
                 });
     }
@@ -69,7 +75,34 @@ public final class PendingRoutes {
                 exchange,
                 Ledgers.of(exchange, seller),
                 query,
-                answer -> exchange.json(200, json -> view(Funds.read(answer), json)));
+                answer -> showOnceTold(exchange, answer, Problem.unavailable(UNTOLD)));
+    }
+
+    /** The feed has every outcome that a client has been shown, so a release that is still on its way there is taken along first. */
+    private static void showOnceTold(Exchange exchange, Decoder shown, Problem ifUntold) {
+        Funds funds = Funds.read(shown);
+        Runnable respond = () -> exchange.json(200, json -> view(funds, json));
+        if (shown.remaining() == 0) {
+            respond.run();
+            return;
+        }
+        int shard = exchange.placement()
+                .owner(ShardKinds.CHECKOUT, funds.checkout())
+                .id();
+        exchange.reactor()
+                .router()
+                .write(
+                        shard,
+                        ReleaseEvents.announce(List.of(funds)),
+                        answer -> exchange.run(() -> {
+                            if (!(answer instanceof Answer.Ok ok
+                                    && Reply.valueOf(ok.body())
+                                            .list(Decoder::flag)
+                                            .getFirst())) {
+                                throw ifUntold;
+                            }
+                            respond.run();
+                        }));
     }
 
     private static void list(Exchange exchange) {

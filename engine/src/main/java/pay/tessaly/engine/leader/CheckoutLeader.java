@@ -62,7 +62,7 @@ public final class CheckoutLeader extends SagaLeader {
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, laterSearches, dispatcher);
 
-        relay = new OutboxRelay(context, leader, orchestrator.outbox(), this);
+        relay = new OutboxRelay(context, leader, orchestrator, this);
         shoppers = WaitingShoppers.attach(orchestrator, dispatcher, calls::isLookingUp);
         expiry = new CheckoutExpiry(
                 context.reactor().loop(), leader, orchestrator, shoppers, calls::isLookingUp, admission::takeSpare);

@@ -1,8 +1,14 @@
 package pay.tessaly.engine.leader;
 
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -11,8 +17,13 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Outbox;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.pending.PendingFunds;
+import pay.tessaly.money.pending.ReleaseEvents;
 import pay.tessaly.money.saga.Reply;
 
 /**
@@ -33,6 +44,7 @@ public final class OutboxRelay {
     private final ShardContext context;
     private final Leader leader;
     private final Outbox outbox;
+    private final Supplier<FeatureLevel> level;
     private final BackupHold barrier;
 
     private final int[] inFlight;
@@ -53,13 +65,17 @@ public final class OutboxRelay {
     /** The same, once the newest are archived. */
     private long[] madeUpTo = {};
 
+    /** Those that the ledger made before it posted a refund of their leg. They get their events before it does. */
+    private final Set<Funds> releases = new LinkedHashSet<>();
+
     private boolean pushDue;
     private boolean ended;
 
-    public OutboxRelay(ShardContext context, Leader leader, Outbox outbox, BackupHold barrier) {
+    public OutboxRelay(ShardContext context, Leader leader, Orchestrator shard, BackupHold barrier) {
         this.context = context;
         this.leader = leader;
-        this.outbox = outbox;
+        outbox = shard.outbox();
+        level = shard::level;
         this.barrier = barrier;
         inFlight = new int[outbox.ledgerShards()];
         outages = new Outage[outbox.ledgerShards()];
@@ -120,7 +136,9 @@ public final class OutboxRelay {
         Shard ledger =
                 context.reactor().view().placement().shards(ShardKinds.LEDGER).get(ledgerShard);
         long sentMs = context.reactor().loop().nowMs();
-        context.reactor().router().write(ledger.id(), batch, answer -> onAnswer(answer, ledgerShard, end, sentMs));
+        context.reactor()
+                .router()
+                .write(ledger.id(), batch, answer -> onAnswer(answer, ledgerShard, batch.after(), end, sentMs));
     }
 
     private boolean mayPush(int ledgerShard) {
@@ -138,9 +156,13 @@ public final class OutboxRelay {
                 new Outage(sinceMs, loop.nowMs() + Backoff.pauseMs(loop.nowMs() - sinceMs, loop.random()));
     }
 
-    private void onAnswer(Answer answer, int ledgerShard, long end, long sentMs) {
+    private void onAnswer(Answer answer, int ledgerShard, long after, long end, long sentMs) {
         inFlight[ledgerShard]--;
-        if (!ended && answer instanceof Answer.Ok ok && Reply.valueOf(ok.body()).number() >= end) {
+        Decoder posted = !ended && answer instanceof Answer.Ok ok ? Reply.valueOf(ok.body()) : null;
+        if (posted != null && posted.number() >= end && !skipsRefund(ledgerShard, after)) {
+            if (posted.remaining() > 0) {
+                releases.addAll(posted.list(Funds::read));
+            }
             context.scheduler().meters().steps().posted(context.reactor().loop().nowMs() - sentMs);
             outages[ledgerShard] = null;
             postedUpTo[ledgerShard] = Math.max(postedUpTo[ledgerShard], end);
@@ -155,6 +177,11 @@ public final class OutboxRelay {
         }
     }
 
+    /** The answer to an earlier batch may name releases, so a later one can't stand in for it. */
+    private boolean skipsRefund(int ledgerShard, long after) {
+        return after > postedUpTo[ledgerShard] && outbox.holds(PendingFunds::isOfRefund);
+    }
+
     void dropPosted() {
         for (int ledgerShard = 0; ledgerShard < postedUpTo.length; ledgerShard++) {
             dropPosted(ledgerShard);
@@ -163,6 +190,10 @@ public final class OutboxRelay {
 
     private void dropPosted(int ledgerShard) {
         if (postedUpTo[ledgerShard] > droppedUpTo[ledgerShard] && !barrier.isHolding()) {
+            if (!releases.isEmpty() && level.get().atLeast(PartTag.RELEASES.since())) {
+                leader.propose(ReleaseEvents.announce(List.copyOf(releases)));
+            }
+            releases.clear();
             droppedUpTo[ledgerShard] = postedUpTo[ledgerShard];
             leader.propose(new CheckoutCommand.Posted(ledgerShard, postedUpTo[ledgerShard]));
         }

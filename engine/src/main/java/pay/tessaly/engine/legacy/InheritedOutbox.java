@@ -4,6 +4,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.leader.OutboxRelay;
 import pay.tessaly.engine.leader.ShardContext;
 import pay.tessaly.engine.part.OldWork;
+import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Outbox;
 
 /**
@@ -14,9 +15,9 @@ public final class InheritedOutbox implements OldWork {
     private final Outbox outbox;
     private final OutboxRelay relay;
 
-    public InheritedOutbox(ShardContext context, Leader leader, Outbox outbox) {
-        this.outbox = outbox;
-        relay = new OutboxRelay(context, leader, outbox, () -> false);
+    public InheritedOutbox(ShardContext context, Leader leader, Orchestrator shard) {
+        outbox = shard.outbox();
+        relay = new OutboxRelay(context, leader, shard, () -> false);
     }
 
     @Override

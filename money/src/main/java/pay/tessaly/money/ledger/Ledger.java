@@ -21,6 +21,7 @@ import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.Splitting;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
@@ -124,7 +125,13 @@ public final class Ledger implements SagaStateMachine, Part {
         }
         postedUpTo.put(post.source(), mark);
         long upTo = mark;
-        return Reply.of(out -> out.number(upTo));
+        List<Funds> released = pending.untoldBefore(post.entries());
+        return Reply.of(out -> {
+            out.number(upTo);
+            if (!released.isEmpty()) {
+                out.list(released, Funds::write);
+            }
+        });
     }
 
     private Reply payOut(LedgerCommand.PayOut asked, boolean mayFail, long nowMs, Effects effects) {

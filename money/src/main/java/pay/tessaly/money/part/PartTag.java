@@ -22,7 +22,9 @@ public enum PartTag {
     RECONCILIATION(100, FeatureLevel.V0_2),
     WEBHOOKS(101, FeatureLevel.V0_2),
     SEARCH(102, FeatureLevel.V0_3),
-    LATER_SEARCHES(103, FeatureLevel.V0_5);
+    LATER_SEARCHES(103, FeatureLevel.V0_5),
+    /** On a ledger shard the releases that lack their events, and on a checkout shard those events. */
+    RELEASES(104, FeatureLevel.V0_5);
 
     /** A tag takes one byte. */
     private static final @Nullable PartTag[] BY_NUMBER = new PartTag[Byte.MAX_VALUE + 1];

@@ -2,6 +2,8 @@ package pay.tessaly.money.pending;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -17,7 +19,6 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.saga.DeadlineIndex;
 import pay.tessaly.money.saga.Reply;
-import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
 
 /**
@@ -37,12 +38,14 @@ public final class PendingFunds implements Encodable {
     private final ShardHistory history;
     private final Journal journal;
     private final DeadlineIndex deadlines;
+    private final UntoldReleases untold;
     private long count;
 
     public PendingFunds(ShardHistory history, Journal journal) {
         this.history = history;
         this.journal = journal;
         deadlines = new DeadlineIndex(history);
+        untold = new UntoldReleases(history);
     }
 
     /** Posts an entry from a checkout shard, with what it does to its leg's pending funds. */
@@ -109,7 +112,7 @@ public final class PendingFunds implements Encodable {
         if (funds == null) {
             return Reply.of(out -> out.flag(false));
         }
-        Funds released = release(funds, Funds.State.RELEASED_BY_CALL, nowMs);
+        Encodable released = show(release(funds, Funds.State.RELEASED_BY_CALL, nowMs));
         return Reply.of(out -> released.write(out.flag(true)));
     }
 
@@ -143,19 +146,64 @@ public final class PendingFunds implements Encodable {
         }
     }
 
+    /** A release's record ends with its number, unless the record is itself the event. */
     private long save(Funds funds) {
-        int kind = funds.isPending() ? Stored.PENDING_FUNDS : Stored.RELEASED_FUNDS;
-        return history.append(kind, key(funds.checkout(), funds.seller()), funds);
+        String key = Funds.nameOf(funds.checkout(), funds.seller());
+        if (funds.isPending() || !untold.isInUse()) {
+            return history.append(funds.isPending() ? Stored.PENDING_FUNDS : Stored.RELEASED_FUNDS, key, funds);
+        }
+        long number = untold.add(funds);
+        return history.append(Stored.PENDING_FUNDS, key, out -> {
+            funds.write(out);
+            out.number(number);
+        });
+    }
+
+    public UntoldReleases untold() {
+        return untold;
+    }
+
+    /** The leg's funds, if they are released and may lack their event. */
+    private @Nullable Funds findUntold(String checkout, String seller) {
+        ShardHistory.Item item = untold.isEmpty() ? null : history.find(Funds.nameOf(checkout, seller));
+        if (item == null) {
+            return null;
+        }
+        Decoder record = item.value();
+        Funds funds = Funds.read(record);
+        return record.remaining() > 0 && record.number() > untold.toldUpTo() ? funds : null;
+    }
+
+    /** The releases whose events must come before those of the refunds that these entries belong to. */
+    public List<Funds> untoldBefore(List<Entry> entries) {
+        return untold.isEmpty()
+                ? List.of()
+                : entries.stream()
+                        .filter(PendingFunds::isOfRefund)
+                        .map(entry -> findUntold(entry.checkout(), entry.seller()))
+                        .filter(Objects::nonNull)
+                        .distinct()
+                        .toList();
+    }
+
+    public static boolean isOfRefund(Entry entry) {
+        return entry.kind() == EntryKind.REFUND_PAID || entry.kind() == EntryKind.REFUND_FAILED;
+    }
+
+    /** The funds, followed by a flag only if their release may lack its event. */
+    public Encodable show(Funds funds) {
+        boolean isUntold = findUntold(funds.checkout(), funds.seller()) != null;
+        return out -> {
+            funds.write(out);
+            if (isUntold) {
+                out.flag(true);
+            }
+        };
     }
 
     public @Nullable Funds find(String checkout, String seller) {
-        ShardHistory.Item item = history.find(key(checkout, seller));
+        ShardHistory.Item item = history.find(Funds.nameOf(checkout, seller));
         return item == null ? null : Funds.read(item.value());
-    }
-
-    /** No id starts with this sign. */
-    private static String key(String checkout, String seller) {
-        return "!f:" + Saga.key(checkout, seller);
     }
 
     /** A {@link Trail#page} of the seller's legs that have something pending. */

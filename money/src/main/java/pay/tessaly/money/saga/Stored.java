@@ -26,6 +26,7 @@ public final class Stored {
     public static final int PENDING_FUNDS = 50;
     public static final int RELEASED_FUNDS = 51;
     public static final int TIME_MARK = 52;
+    public static final int UNTOLD_RELEASE = 53;
     public static final int RESTATED = 60;
     public static final int FULL_REFUND = 61;
     public static final int SEARCH_PAGE = 62;

@@ -84,7 +84,9 @@ public sealed interface LedgerQuery extends Encodable {
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
             case FundsOf(String checkout, String seller) -> {
                 Funds funds = ledger.pending().find(checkout, seller);
-                yield funds == null ? Verdict.NOT_FOUND : Reply.of(funds);
+                yield funds == null
+                        ? Verdict.NOT_FOUND
+                        : Reply.of(ledger.pending().show(funds));
             }
             case PendingLegs(String seller, long from, int limit) ->
                 ledger.pending().pageOf(seller, from, limit);

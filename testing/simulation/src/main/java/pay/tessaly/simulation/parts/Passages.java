@@ -12,6 +12,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.pending.ReleaseEvents;
 import pay.tessaly.node.ShardStates;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
@@ -59,6 +60,10 @@ final class Passages {
         for (String kind : ShardKinds.ALL) {
             for (Part part : emptyState(kind, FeatureLevel.LATEST).parts()) {
                 unused.remove(part.tag());
+                if (part instanceof ReleaseEvents) {
+                    // It has no section: all that it keeps is in the history.
+                    continue;
+                }
                 for (Event event : Event.values()) {
                     Violation.unless(
                             !befalls(event, kind, part.tag()) || seen.contains(new Passage(kind, part.tag(), event)),

@@ -19,6 +19,8 @@ final class Traffic {
     static final Pattern CHECKOUT_ID = Pattern.compile("order-\\d{5}");
 
     private static final long MEAN_GAP_MS = 60;
+    private static final List<String> DEFERRALS =
+            List.of(", \"payable_on_release\": true", ", \"payable_at\": \"2020-01-01T00:00:00Z\"");
     private static final int SELLERS = 5;
 
     private final World world;
@@ -58,6 +60,7 @@ final class Traffic {
                 send("PUT", "/v1/sellers/" + seller + "/payouts/p" + asked, "{\"currency\": \"USD\", \"amount\": 50}");
             case 7 -> send("PUT", "/v1/payout-runs/run" + asked, "{\"currency\": \"USD\"}");
             case 8 -> endHoldWatch(recent.substring(recent.lastIndexOf('/') + 1));
+            case 9 -> send("POST", recent + "/legs/" + seller + "/release", "");
             default -> checkOut(seller);
         }
     }
@@ -74,7 +77,7 @@ final class Traffic {
                         time.any(List.of("automatic", "automatic", "automatic", "manual", "per_leg")),
                         time.chance(0.2) ? 3 : 900,
                         seller,
-                        time.chance(0.3) ? ", \"payable_on_release\": true" : ""));
+                        time.chance(0.3) ? time.any(DEFERRALS) : ""));
     }
 
     private static String path(int order) {

@@ -2,13 +2,14 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import tools.jackson.databind.JsonNode;
 
@@ -21,8 +22,7 @@ class FeedOrderTest {
             List.of("checkout.completed c", "refund.succeeded c", "funds.released c", "refund.succeeded c");
 
     private final Timeline time = new Timeline(1, null);
-    private final World world =
-            new World(time, Shape.small(time).withNodes(3, 0).withShards(2, 1));
+    private World world = new World(time, Shape.small(time).withNodes(3, 0).withShards(2, 1));
 
     @BeforeEach
     void found() {
@@ -53,14 +53,12 @@ class FeedOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "refund-comes-before-earlier-release", withExceptions = AssertionError.class)
     void alsoIfItIsSoonAfter() {
         refundAroundRelease(0);
         assertThat(readAll(100)).containsExactlyElementsOf(AROUND_RELEASE);
     }
 
     @Test
-    @ExpectedToFail(value = "refund-comes-before-earlier-release", withExceptions = AssertionError.class)
     void alsoIfAPageEndsBetweenThem() {
         refundAroundRelease(11_000);
         for (int limit = 1; limit < AROUND_RELEASE.size(); limit++) {
@@ -82,6 +80,56 @@ class FeedOrderTest {
             }
             ahead.setWallErrorMs(0);
         }
+    }
+
+    /** The shop sees the balance, and the refund is quicker than the release's own way to its checkout's shard. */
+    @Test
+    void aRefundComesAfterAReleaseByTime() {
+        for (int sale = 0; sale < 10; sale++) {
+            String id = "c" + sale;
+            String due = Instant.ofEpochMilli(world.machines()
+                                    .getFirst()
+                                    .node()
+                                    .reactors()
+                                    .getFirst()
+                                    .loop()
+                                    .wallMs()
+                            + 1000)
+                    .toString();
+            call(
+                    "PUT",
+                    id + "?wait=9",
+                    ORDER.replace("\"payable_on_release\": true", "\"payable_at\": \"" + due + '"'));
+            while (!world.client()
+                    .get("/v1/sellers/s/pending-funds")
+                    .path("funds")
+                    .isEmpty()) {
+                time.passMs(1);
+            }
+            call("PUT", id + "/refunds/r?wait=9", "{\"seller\": \"s\", \"amount\": 5}");
+
+            assertThat(readAll(1))
+                    .filteredOn(event -> event.endsWith(' ' + id))
+                    .containsExactly("checkout.completed " + id, "funds.released " + id, "refund.succeeded " + id);
+        }
+    }
+
+    /** Those are in the ledger's history, and keep their place and their id. */
+    @Test
+    void aReleaseOfTheLastReleaseStillComesOnceAndAfterItsSale() {
+        world = new World(time, world.shape(), FeatureLevel.V0_4);
+        found();
+        aReleaseComesAfterItsSale(7);
+        JsonNode before = world.client().get("/v1/events?limit=1000").path("events");
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::upgrade);
+        world.machines().forEach(Machine::start);
+        time.passMs(20_000);
+
+        call("POST", "c0/legs/s/release", "");
+
+        assertThat(world.client().get("/v1/events?limit=1000").path("events"))
+                .containsExactlyInAnyOrderElementsOf(before);
     }
 
     private void refundAroundRelease(long gapMs) {

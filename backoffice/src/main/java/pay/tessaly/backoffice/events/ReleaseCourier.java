@@ -1,0 +1,104 @@
+package pay.tessaly.backoffice.events;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.part.Duty;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.pending.ReleaseEvents;
+import pay.tessaly.money.pending.UntoldReleases;
+import pay.tessaly.money.saga.Reply;
+
+/** A ledger shard's leader, as it carries {@link UntoldReleases} to their checkouts' shards. Its successor may repeat the last ones. */
+public final class ReleaseCourier implements Duty {
+    /** If a shard that is down holds this many back, the later releases of all shards wait for it. */
+    private static final int MAX_CARRIED = 20_000;
+
+    private static final int MAX_READ_PER_TICK = 2000;
+    private static final int MAX_PER_COMMAND = 1000;
+
+    private final Reactor reactor;
+    private final Leader leader;
+    private final UntoldReleases untold;
+
+    /** By number, those that are read and may lack their events. */
+    private final NavigableMap<Long, Funds> carried = new TreeMap<>();
+
+    private final Set<Integer> busyShards = new HashSet<>();
+    private long readUpTo;
+    private long proposedUpTo;
+
+    public ReleaseCourier(Reactor reactor, Leader leader, UntoldReleases untold) {
+        this.reactor = reactor;
+        this.leader = leader;
+        this.untold = untold;
+        readUpTo = untold.toldUpTo();
+        proposedUpTo = readUpTo;
+    }
+
+    @Override
+    public void tick() {
+        long toldUpTo = carried.isEmpty() ? readUpTo : carried.firstKey() - 1;
+        if (toldUpTo > proposedUpTo) {
+            proposedUpTo = toldUpTo;
+            leader.propose(UntoldReleases.told(toldUpTo));
+        }
+        for (Funds released : untold.after(readUpTo, Math.min(MAX_READ_PER_TICK, MAX_CARRIED - carried.size()))) {
+            carried.put(++readUpTo, released);
+        }
+        Placement placement = reactor.view().placement();
+        Map<Integer, List<Long>> byShard = new TreeMap<>();
+        carried.forEach((number, released) -> {
+            int shard =
+                    placement.owner(ShardKinds.CHECKOUT, released.checkout()).id();
+            if (!busyShards.contains(shard)) {
+                byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(number);
+            }
+        });
+        byShard.forEach((shard, numbers) -> send(shard, numbers.subList(0, Math.min(numbers.size(), MAX_PER_COMMAND))));
+    }
+
+    /** What isn't taken goes out again at a later tick. */
+    private void send(int shard, List<Long> numbers) {
+        busyShards.add(shard);
+        List<Funds> released = numbers.stream().map(carried::get).toList();
+        leader.gate()
+                .whenArchived(() -> reactor.router().write(shard, ReleaseEvents.announce(released), answer -> {
+                    busyShards.remove(shard);
+                    if (answer instanceof Answer.Ok ok) {
+                        List<Boolean> recorded = Reply.valueOf(ok.body()).list(Decoder::flag);
+                        for (int each = 0; each < numbers.size(); each++) {
+                            if (recorded.get(each)) {
+                                carried.remove(numbers.get(each));
+                            }
+                        }
+                    }
+                }));
+    }
+
+    @Override
+    public Decision admit(Decoder command) {
+        throw new MalformedException("only a shard's own leader says how far its releases are told");
+    }
+
+    @Override
+    public void read(Decoder query, Consumer<Answer> reply) {
+        throw new MalformedException("releases take no queries");
+    }
+
+    @Override
+    public void end() {}
+}

@@ -1,0 +1,42 @@
+package pay.tessaly.backoffice.events;
+
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
+import pay.tessaly.engine.backup.BackupHold;
+import pay.tessaly.engine.part.Duty;
+import pay.tessaly.engine.split.Redirect;
+import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.pending.ReleaseEvents;
+import pay.tessaly.money.saga.Ownership;
+
+/** A checkout shard's leader, as it takes releases for {@link ReleaseEvents}. */
+public record ReleaseReceiver(int shard, Ownership ownership, BackupHold backup) implements Duty {
+    /** A backup has the ledger's image first, which may lack this release. */
+    @Override
+    public Decision admit(Decoder command) {
+        List<Funds> released = ReleaseEvents.read(command);
+        if (backup.isHolding()) {
+            return new Decision.AnswerNow(Answer.unavailable("a backup is taking the shards' images"));
+        }
+        return Decision.commitUnless(
+                released.size() == 1
+                        ? Redirect.ifNeeded(
+                                ownership, shard, released.getFirst().checkout())
+                        : null);
+    }
+
+    @Override
+    public void read(Decoder query, Consumer<Answer> reply) {
+        throw new MalformedException("releases take no queries");
+    }
+
+    @Override
+    public void tick() {}
+
+    @Override
+    public void end() {}
+}

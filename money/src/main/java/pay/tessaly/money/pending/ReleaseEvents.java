@@ -1,0 +1,67 @@
+package pay.tessaly.money.pending;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.part.Part;
+import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.part.Splitting;
+import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * Records the event of a release on its checkout's shard, so that all of a checkout's events are in one history and have one
+ * order. It keeps nothing but those records.
+ */
+public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements Part {
+    /** The only command, which may be repeated. The reply says for each release whether it has its event now. */
+    public static Encodable announce(List<Funds> released) {
+        return PartTag.RELEASES.address(out -> out.list(released, Funds::write));
+    }
+
+    public static List<Funds> read(Decoder command) {
+        return command.list(Funds::read);
+    }
+
+    @Override
+    public PartTag tag() {
+        return PartTag.RELEASES;
+    }
+
+    @Override
+    public Reply apply(Decoder command, long nowMs, Effects effects) {
+        List<Boolean> recorded = read(command).stream().map(this::record).toList();
+        return Reply.of(out -> out.list(recorded, (each, to) -> to.flag(each)));
+    }
+
+    private boolean record(Funds released) {
+        if (!shard.ownership().owns(released.checkout()) || awaitsSale(released)) {
+            return false;
+        }
+        String key = released.checkout() + "#+" + released.seller();
+        if (history.find(key) == null) {
+            history.append(Stored.RELEASED_FUNDS, key, released);
+        }
+        return true;
+    }
+
+    private boolean awaitsSale(Funds released) {
+        return shard.find(released.checkout()) instanceof Checkout checkout && released.awaitsEventOfSale(checkout);
+    }
+
+    @Override
+    public void write(Encoder out) {}
+
+    @Override
+    public void load(Decoder section) {}
+
+    @Override
+    public Splitting splitting() {
+        return Splitting.STAYS_WITH_PARENT;
+    }
+}
