@@ -32,6 +32,7 @@ paid twice, and [the wait](bugs/stored-500-after-slow-start-is-late.md) could mi
 **Sharing it.** Nodes of 0.4 refuse a stored profile with a fifth field. So optional fields are kept in a setting of their own, where one node that lacks a feature takes it from all.
 
 **Evidence.** `closing-broken-bounds` runs all eight breaches, and requires that money moves once in each, where the plain suite allows a break for three. In `ClosedKeysTest` a payout that meets a stored 500 is paid within 6 s, where the plain proof takes 34 s.
+With three real nodes that all crashed and took 31 s to serve again, a payout and a refund that had met a stored 500 were final 31.5 and 31.9 s after the restart. Without the call they took 65.5 and 65.8 s. That was one run of each, on a busy machine.
 
 | Planted bug | First seed that finds it |
 | --- | --- |

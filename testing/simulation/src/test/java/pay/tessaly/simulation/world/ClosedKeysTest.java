@@ -74,13 +74,7 @@ class ClosedKeysTest extends DoubtWorld {
 
     @Test
     void aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime() {
-        weather("\"error_500_before\": 1, \"latency_ms\": {\"p50\": 1000, \"p99\": 1000}");
-        payOut();
-        time.passMs(500);
-        world.machines().forEach(Machine::kill);
-        calm();
-        time.passMs(28_000);
-        world.machines().forEach(Machine::start);
+        loseAStoredErrorInALongCrash();
         time.passMs(10_000);
 
         assertThat(status(PAYOUT)).isEqualTo("paid");

@@ -132,6 +132,17 @@ abstract class DoubtWorld {
         time.passMs(20_000);
     }
 
+    /** A payout stores an error, and every node crashes before it hears that. They start again 28 s later. */
+    final void loseAStoredErrorInALongCrash() {
+        weather("\"error_500_before\": 1, \"latency_ms\": {\"p50\": 1000, \"p99\": 1000}");
+        payOut();
+        time.passMs(500);
+        world.machines().forEach(Machine::kill);
+        calm();
+        time.passMs(28_000);
+        world.machines().forEach(Machine::start);
+    }
+
     final void crashLeaders() {
         int[] shards = Stream.of(ShardKinds.CHECKOUT, ShardKinds.LEDGER)
                 .flatMap(kind -> world.placement().orElseThrow().shards(kind).stream())

@@ -163,13 +163,7 @@ class GivenUpCallsTest extends DoubtWorld {
     @Test
     @ExpectedToFail(value = "stored-500-after-slow-start-is-late", withExceptions = AssertionError.class)
     void aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime() {
-        weather("\"error_500_before\": 1, \"latency_ms\": {\"p50\": 1000, \"p99\": 1000}");
-        payOut();
-        time.passMs(500);
-        world.machines().forEach(Machine::kill);
-        calm();
-        time.passMs(28_000);
-        world.machines().forEach(Machine::start);
+        loseAStoredErrorInALongCrash();
         time.passMs(32_000);
 
         assertThat(status(PAYOUT)).isEqualTo("paid");
