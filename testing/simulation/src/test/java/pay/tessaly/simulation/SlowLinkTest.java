@@ -22,7 +22,8 @@ class SlowLinkTest {
     private static final int SHARDS = 5;
 
     private final Timeline time = new Timeline(1, null);
-    private final World world = new World(time, Shape.small(time).withNodes(3, 0).withShards(2, 2).withLogSegmentBytes(1 << 20));
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(2, 2).withLogSegmentBytes(1 << 20));
     private final Map<List<Machine>, Long> freeAtUs = new HashMap<>();
 
     @Test
@@ -41,10 +42,17 @@ class SlowLinkTest {
         world.found();
         String order = IntStream.range(0, 50)
                 .mapToObj("{\"seller\": \"s%d\", \"amount\": 500}"::formatted)
-                .collect(joining(",", "{\"shopper\": \"u\", \"currency\": \"USD\", \"payment_method\": \"tok\", \"legs\": [", "]}"));
+                .collect(joining(
+                        ",",
+                        "{\"shopper\": \"u\", \"currency\": \"USD\", \"payment_method\": \"tok\", \"legs\": [",
+                        "]}"));
         IntStream.range(0, 20).forEach(number -> world.client().await("PUT", "/v1/checkouts/c" + number, order));
         time.passMs(30_000);
-        world.wires().watch((from, to, bytes) -> freeAtUs.merge(List.of(from, to), time.nowUs(), (free, now) -> Math.max(free, now) + bytes * 1000 / BYTES_PER_MS));
+        world.wires()
+                .watch((from, to, bytes) -> freeAtUs.merge(
+                        List.of(from, to),
+                        time.nowUs(),
+                        (free, now) -> Math.max(free, now) + bytes * 1000 / BYTES_PER_MS));
         world.wires().setDistance((from, to) -> (freeAtUs.get(List.of(from, to)) - time.nowUs()) / 1000);
         IntStream.range(0, readers).forEach(_ -> readOn());
         Set<String> leaders = new HashSet<>();

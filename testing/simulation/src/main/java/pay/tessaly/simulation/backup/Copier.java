@@ -93,7 +93,7 @@ final class Copier {
         Disk disk = MemoryDisk.spare(world.time());
         for (Manifest.Part part : copy.manifest.parts()) {
             String history = "/v1/backup/" + part.shard() + "/history?slot="
-                    + world.time().between(0, 2) + "&from=";
+                    + world.time().random().nextLong(3) + "&from=";
             new ShardFiles(disk, part.shard())
                     .write(
                             requireNonNull(copy.images.get(part.shard())),

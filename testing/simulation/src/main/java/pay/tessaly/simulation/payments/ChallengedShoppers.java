@@ -80,7 +80,7 @@ public final class ChallengedShoppers implements Scenario {
         call(visit, "PUT", time.chance(0.5) ? "?wait=5" : "", order, _ -> {
             follow(visit);
             if (time.chance(0.15)) {
-                time.afterMs(time.between(0, 3000), () -> cancel(visit));
+                time.afterMs(time.random().nextLong(3000), () -> cancel(visit));
             }
             if (visit.manual && time.chance(0.3)) {
                 call(visit, "POST", "/capture", "", _ -> {});
@@ -136,7 +136,7 @@ public final class ChallengedShoppers implements Scenario {
             visit.expiresMs =
                     Instant.parse(action.path("expires_at").asString()).toEpochMilli();
             challenged.add(visit);
-            time.afterMs(world.isFaulty() ? time.between(0, 8000) : 0, () -> act(visit));
+            time.afterMs(world.isFaulty() ? time.random().nextLong(8000) : 0, () -> act(visit));
         }
     }
 

@@ -102,7 +102,7 @@ public final class ExpiringHolds implements Scenario {
                         "a hold doesn't last a week: %s",
                         reply);
             });
-            time.passMs(time.between(0, 3));
+            time.passMs(time.random().nextLong(4));
         }
         awaitAnswers();
         return holds;

@@ -87,7 +87,7 @@ public final class SupportDesk implements Scenario {
         send("PUT", order.path(), body, _ -> {
             saved.add(order);
             open++;
-            time.afterMs(isManual ? time.between(0, 2000) : 0, () -> {
+            time.afterMs(isManual ? time.random().nextLong(2000) : 0, () -> {
                 open--;
                 if (isManual) {
                     send("POST", order.path() + "/capture", "", _ -> finish(order.path()));

@@ -126,6 +126,7 @@ public final class Timeline {
 
     /** A number of any order of magnitude between the two, each as likely as the next. */
     public long between(long least, long most) {
+        Violation.unless(least > 0, "0 has no order of magnitude");
         return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
     }
 
