@@ -115,6 +115,7 @@ class FeedReaderTest {
         Arrays.setAll(
                 seqs, shard -> (loop.nowMs - 1000L * (shard % 3 == 2 ? mostBehindS : leastBehindS)) * ROWS_PER_MS);
         long[] dueMs = new long[SHARDS];
+        long[] endMs = new long[SHARDS];
         for (; loop.nowMs < 190_000; loop.nowMs += 10) {
             while (!replies.isEmpty() && replies.element().dueMs <= loop.nowMs) {
                 replies.remove().send.run();
@@ -123,6 +124,10 @@ class FeedReaderTest {
                 if (loop.nowMs >= dueMs[shard]) {
                     FeedSlice slice = reader.slice(shard, seqs[shard]);
                     seqs[shard] = slice.lastSeq();
+                    if (slice.endAgeMs() != FeedSlice.NOT_AT_END) {
+                        endMs[shard] = loop.nowMs - slice.endAgeMs();
+                        assertThat(slice.lastSeq()).isGreaterThanOrEqualTo(endMs[shard] * ROWS_PER_MS);
+                    }
                     dueMs[shard] = loop.nowMs + (slice.endAgeMs() == FeedSlice.NOT_AT_END ? 100 : 500);
                 }
             }
@@ -130,6 +135,9 @@ class FeedReaderTest {
         assertThat(loop.nowMs - Arrays.stream(seqs).min().orElseThrow() / ROWS_PER_MS)
                 .as("ms behind")
                 .isLessThan(3000);
+        assertThat(loop.nowMs - Arrays.stream(endMs).min().orElseThrow())
+                .as("ms since the end that each knows of")
+                .isLessThan(5000);
     }
 
     @Test
