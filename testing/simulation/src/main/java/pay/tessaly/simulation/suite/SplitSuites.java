@@ -47,14 +47,7 @@ final class SplitSuites {
                                 world -> standard(world, Splitter.atRandom(world), new Operator(world))),
                         3),
                 new Listed(new Suite("split-books", SplitSuites::booksShape, SplitSuites::books), 2),
-                new Listed(
-                        new Suite(
-                                "split-open-rows",
-                                time -> oneShard(time)
-                                        .withLogSegmentBytes(1 << 20)
-                                        .withFaultyMs(20_000),
-                                SplitSuites::openRows),
-                        2),
+                new Listed(new Suite("split-open-rows", SplitSuites::openRowsShape, SplitSuites::openRows), 2),
                 new Listed(
                         new Suite(
                                 "split-upgrade",
@@ -158,6 +151,10 @@ final class SplitSuites {
 
     private static Shape booksShape(Timeline time) {
         return Shape.small(time).withFaultyMs(time.between(15_000, 90_000));
+    }
+
+    private static Shape openRowsShape(Timeline time) {
+        return oneShard(time).withLogSegmentBytes(1 << 20).withFaultyMs(20_000);
     }
 
     private static List<Scenario> openRows(World world) {
