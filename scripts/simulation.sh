@@ -8,5 +8,5 @@ classpath=testing/simulation/target/quick/classes:$(<testing/simulation/target/q
 
 simulate() {
   "$JAVA_HOME/bin/java" -ea:io.microraft... -XX:+UseParallelGC -Xmn1g -Xmx8g -XX:+ExitOnOutOfMemoryError \
-    --sun-misc-unsafe-memory-access=allow -cp "$1" pay.tessaly.simulation.SimulateCommand "${@:2}"
+    --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -cp "$1" pay.tessaly.simulation.SimulateCommand "${@:2}"
 }

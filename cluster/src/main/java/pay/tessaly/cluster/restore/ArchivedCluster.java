@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.restore;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -8,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Mark;
@@ -19,7 +18,7 @@ import pay.tessaly.cluster.store.ShardFiles;
 
 /** What a store has of one cluster, in its newest epoch. The cluster may still be adding to it. */
 public final class ArchivedCluster {
-    private static final int SEGMENTS_AHEAD = 3;
+    private static final int SEGMENTS_AT_ONCE = 4;
 
     private final BlockingStore store;
     private final Names names;
@@ -102,19 +101,21 @@ public final class ArchivedCluster {
             throw new RestoreException("the object in " + owner.history(shard) + " that holds byte " + reached
                     + " of the shard's history is missing from the archive");
         }
-        ArrayDeque<Supplier<Optional<Segment>>> ahead = new ArrayDeque<>();
-        Iterator<Segment.Name> unasked = segments.iterator();
-        for (Segment.Name name : segments) {
-            while (unasked.hasNext() && ahead.size() < SEGMENTS_AHEAD) {
-                ahead.add(store.prefetch(unasked.next().in(owner), Segment::read));
-            }
-            Segment segment = ahead.remove().get().orElseThrow(() -> BlockingStore.missing(name.in(owner)));
-            if (segment.isInherited()) {
-                Names predecessor =
-                        new Names(store.get(owner.predecessor(), Mark::read).by());
-                readHistory(predecessor, shard, Math.max(from, name.from()), Math.min(upTo, name.to()), sink);
-            } else {
-                sink.accept(segment);
+        for (List<Segment.Name> batch : segments.stream()
+                .gather(Gatherers.windowFixed(SEGMENTS_AT_ONCE))
+                .toList()) {
+            Iterator<Optional<Segment>> fetched = store.findAll(
+                            batch.stream().map(name -> name.in(owner)).toList(), Segment::read)
+                    .iterator();
+            for (Segment.Name name : batch) {
+                Segment segment = fetched.next().orElseThrow(() -> BlockingStore.missing(name.in(owner)));
+                if (segment.isInherited()) {
+                    Names predecessor =
+                            new Names(store.get(owner.predecessor(), Mark::read).by());
+                    readHistory(predecessor, shard, Math.max(from, name.from()), Math.min(upTo, name.to()), sink);
+                } else {
+                    sink.accept(segment);
+                }
             }
         }
     }

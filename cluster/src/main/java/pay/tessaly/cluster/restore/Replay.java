@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.host.Disk;
@@ -21,7 +21,7 @@ import pay.tessaly.cluster.statemachine.StateMachine;
 /** Replays an archived cluster's shards, each from its newest base, through the log of the node that wrote that. */
 public final class Replay<M extends StateMachine> implements AutoCloseable {
     /** How many log objects are fetched at once, and held in memory. */
-    private static final int WINDOW = 96;
+    private static final int WINDOW = 192;
 
     private final ArchivedCluster cluster;
     private final Placement placement;
@@ -136,12 +136,10 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
 
     /** As far as the first that is missing. */
     private List<LogObject> fetch(long run, long first, long count) {
-        List<Supplier<Optional<LogObject>>> calls = new ArrayList<>();
-        for (long number = first; number < first + count; number++) {
-            calls.add(cluster.store().prefetch(new LogObject.Name(run, number).in(cluster.epoch()), LogObject::read));
-        }
-        return calls.stream()
-                .map(Supplier::get)
+        List<String> names = LongStream.range(first, first + count)
+                .mapToObj(number -> new LogObject.Name(run, number).in(cluster.epoch()))
+                .toList();
+        return cluster.store().findAll(names, LogObject::read).stream()
                 .takeWhile(Optional::isPresent)
                 .map(Optional::orElseThrow)
                 .toList();

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.restore;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -43,7 +44,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         this.disk = disk;
         this.shard = shard;
         this.machines = machines;
-        if (fetchedUpTo() == ShardFiles.START) {
+        if (fetchedUpTo().isEmpty()) {
             disk.delete(OfflineHistory.folderOf(shard.id()));
         }
         files = new OfflineHistory(disk, shard.id());
@@ -103,7 +104,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         Base base = cluster.store().get(name.in(cluster.epoch()), Base::read);
         cluster.readHistory(
                 shard.id(),
-                /* from= */ fetchedUpTo(),
+                /* from= */ fetchedUpTo().orElse(ShardFiles.START),
                 /* upTo= */ base.tail().from(),
                 segment -> {
                     files.write(segment.from(), segment.records());
@@ -160,9 +161,11 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     }
 
     /** Another cluster's history differs from some position on, even if it is a predecessor's. */
-    private long fetchedUpTo() {
+    private OptionalLong fetchedUpTo() {
         Decoder in = Format.RESTORE.read(disk, file("fetched"));
-        return in != null && in.number() == cluster.names().clusterId() ? in.number() : ShardFiles.START;
+        return in != null && in.number() == cluster.names().clusterId()
+                ? OptionalLong.of(in.number())
+                : OptionalLong.empty();
     }
 
     private void saveFetched(long upTo) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.RestorePoint;
 import pay.tessaly.cluster.host.Disk;
@@ -61,13 +62,17 @@ public final class ArchiveRestore {
 
     /** Only reads the store, and the cluster may be running. The result can never be promoted. */
     public Copy drill(Disk work, long newClusterId) {
-        for (int reading = 1; ; reading++) {
+        Copy copy = untilSteady(() -> read(work, newClusterId, true));
+        copy.settings.put(StandbySetting.NAME, StandbySetting.DRILL);
+        return copy;
+    }
+
+    private static <T> T untilSteady(Supplier<T> reading) {
+        for (int readings = 1; ; readings++) {
             try {
-                Copy copy = read(work, newClusterId, true);
-                copy.settings.put(StandbySetting.NAME, StandbySetting.DRILL);
-                return copy;
+                return reading.get();
             } catch (RestoreException failure) {
-                if (!failure.isIncomplete() || reading == MAX_READINGS) {
+                if (!failure.isIncomplete() || readings == MAX_READINGS) {
                     throw failure;
                 }
             }
@@ -75,11 +80,16 @@ public final class ArchiveRestore {
     }
 
     /**
-     * Stops the cluster for good, and gives all that it has ever confirmed or acted on. A drill comes first, so a cluster that
-     * still runs is sealed only if its archive can be restored.
+     * Stops the cluster for good, and gives all that it has ever confirmed or acted on. Every shard is replayed first, so a
+     * cluster that still runs is sealed only if its archive can be read.
      */
     public Copy takeOver(Disk work, long newClusterId, Runnable beforeSeal) {
-        var _ = drill(work, newClusterId);
+        var _ = untilSteady(() -> {
+            try (Replay<OfflineShard> replay = open(placement(), work)) {
+                replay.load();
+                return true;
+            }
+        });
         beforeSeal.run();
         succession.fence(cluster, newClusterId);
         Copy copy = read(work, newClusterId, false);
@@ -94,11 +104,7 @@ public final class ArchiveRestore {
 
     private Copy read(Disk work, long newClusterId, boolean mayBeRunning) {
         Placement placement = placement();
-        try (Replay<OfflineShard> replay = new Replay<>(
-                cluster,
-                placement,
-                work,
-                (shard, history) -> new OfflineShard(ShardStates.create(placement, shard, history)))) {
+        try (Replay<OfflineShard> replay = open(placement, work)) {
             replay.load();
             Cut cut = new Cut(placement, replay, foreground.wallMs());
             Map<Integer, Long> historyEnds = new HashMap<>();
@@ -114,6 +120,14 @@ public final class ArchiveRestore {
             new RestorePoint(placement.clusterId(), foreground.wallMs(), historyEnds).addTo(placement, settings);
             return new Copy(placement, settings, historyEnds);
         }
+    }
+
+    private Replay<OfflineShard> open(Placement placement, Disk work) {
+        return new Replay<>(
+                cluster,
+                placement,
+                work,
+                (shard, history) -> new OfflineShard(ShardStates.create(placement, shard, history)));
     }
 
     private void requireSameSplits(Placement before) {

@@ -107,13 +107,15 @@ public final class Subscribers implements Scenario {
                 refused.size(),
                 followed.size());
         refusing = false;
+        Set<JsonNode> expected =
+                followed.stream().map(Subscribers::withoutToken).collect(Collectors.toSet());
         Violation.unless(
-                world.time().passUntil(() -> received.size() >= followed.size(), 90_000)
-                        && received.equals(
-                                followed.stream().map(Subscribers::withoutToken).collect(Collectors.toSet())),
-                "the webhook got %d of %d events",
+                world.time().passUntil(() -> received.size() >= followed.size(), 90_000) && received.equals(expected),
+                "the webhook got %d of %d events; it lacks %s, and has %s",
                 received.size(),
-                followed.size());
+                followed.size(),
+                expected.stream().filter(event -> !received.contains(event)).findFirst(),
+                received.stream().filter(event -> !expected.contains(event)).findFirst());
         world.time().count("events", followed.size());
     }
 

@@ -36,6 +36,7 @@ public final class ArchiveOperator implements Foreground {
 
     public Restored drill() {
         long id = newClusterId();
+        time.trace(() -> "a drill begins");
         return new Restored(id, open().drill(work, id));
     }
 

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.restore.RestoreException;
 import pay.tessaly.cluster.route.View;
@@ -70,11 +71,15 @@ public final class TotalLoss implements Scenario {
         }
     }
 
-    /** Lets time pass until the last promotion. Scenarios that remember Raft's terms or entries are made after it. */
-    public TotalLoss strike() {
+    /**
+     * Lets time pass until the last promotion.
+     *
+     * @param onLastStandby makes the checks that remember Raft's terms or entries, which start anew in each cluster
+     */
+    public void strike(Runnable onLastStandby) {
         for (int losses = time.chance(0.3) ? 2 : 1; losses > 0; losses--) {
             store.delay(1, time.any(List.of(2, 5, 50, 400)));
-            store.fail(time.any(List.of(0.0, 0.0, 0.01, 0.1)));
+            store.fail(time.any(List.of(0.0, 0.0, 0.01, 0.05)));
             Faults faults = time.chance(0.6) ? new Faults(world) : null;
             work();
             Runnable reconnect = cutSomeOffFromTheStore();
@@ -88,9 +93,11 @@ public final class TotalLoss implements Scenario {
             // Those that weren't lost wake up, or are started again, beside their successors.
             reconnect.run();
             replaced.addAll(old);
+            if (losses == 1) {
+                onLastStandby.run();
+            }
             operator.promote();
         }
-        return this;
     }
 
     private void work() {
@@ -105,6 +112,15 @@ public final class TotalLoss implements Scenario {
             }
         }
         time.passMs(time.between(100, world.shape().faultyMs()));
+        if (time.chance(0.6)) {
+            time.passUntil(
+                    () -> world.placement().filter(TotalLoss::isSplitting).isPresent(),
+                    world.shape().faultyMs());
+        }
+    }
+
+    private static boolean isSplitting(Placement placement) {
+        return placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
     }
 
     /** Their shards fall behind the others in the archive. */
@@ -140,12 +156,7 @@ public final class TotalLoss implements Scenario {
     }
 
     private void standBy(ArchiveOperator.Restored restored) {
-        time.count(
-                "restores amid a split",
-                restored.copy().placement().splits().all().stream()
-                                .anyMatch(split -> split.stage() == Split.Stage.FILLING)
-                        ? 1
-                        : 0);
+        time.count("restores amid a split", isSplitting(restored.copy().placement()) ? 1 : 0);
         isStandby = true;
         operator.start(restored, time.any(List.of(3, 3, 4)));
         List<String> ids = List.copyOf(authorized);
@@ -184,6 +195,7 @@ public final class TotalLoss implements Scenario {
     @Override
     public void heal() {
         store.fail(0);
+        store.delay(1, 5);
     }
 
     @Override

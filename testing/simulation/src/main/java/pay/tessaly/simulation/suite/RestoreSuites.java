@@ -11,11 +11,15 @@ final class RestoreSuites {
     private RestoreSuites() {}
 
     static Stream<Suites.Listed> all() {
-        return Stream.of(new Suites.Listed(
-                new Suite(
-                        "lost-history",
-                        time -> Shape.small(time).withLogSegmentBytes(20_000).withFaultyMs(1),
-                        world -> List.of(new LostHistory(world), new ReplicasAgree(world))),
-                12));
+        return Stream.concat(
+                TakeOverSuites.all(),
+                Stream.of(new Suites.Listed(
+                        new Suite(
+                                "lost-history",
+                                time -> Shape.small(time)
+                                        .withLogSegmentBytes(20_000)
+                                        .withFaultyMs(1),
+                                world -> List.of(new LostHistory(world), new ReplicasAgree(world))),
+                        12)));
     }
 }
