@@ -44,9 +44,12 @@ public record ArchiveReport(JsonNode json) {
         }
         String nodes =
                 json.path("nodes_left").valueStream().map(JsonNode::asString).collect(Collectors.joining(", "));
-        return nodes.isEmpty()
-                ? "It waits for " + json.path("shards_left").size() + " shards."
-                : "It waits for " + nodes + "; a member that is down must be started or removed.";
+        if (!nodes.isEmpty()) {
+            return "It waits for " + nodes + "; a member that is down must be started or removed.";
+        }
+        return json.path("shards_left").isEmpty()
+                ? "Uploads are " + json.path("lag_ms").asLong() + " ms behind, and must keep within 2 s."
+                : "It waits for " + json.path("shards_left").size() + " shards.";
     }
 
     /** The summary, and each node's problem. */

@@ -34,6 +34,7 @@ final class LeadershipTransfer {
     private long handBackAtMs = Long.MIN_VALUE;
     private long soonestHandBackMs = Long.MIN_VALUE;
     private long preferredSeenMs;
+    private boolean hasLeft;
 
     LeadershipTransfer(Reactor reactor, Departure departure, int shardId, int replicaId) {
         this.reactor = reactor;
@@ -103,13 +104,18 @@ final class LeadershipTransfer {
                 : Shard.NO_REPLICA_ID;
     }
 
-    /** A leader that is leaving takes whichever peer keeps up, but an unwilling one only if there is no other. */
+    /**
+     * A leader that is leaving takes whichever peer keeps up, but an unwilling one only if there is no other, and only the
+     * first time. Nodes that all stop would otherwise pass the shard around until they exit.
+     */
     private int leave(Placement placement, Consensus group, boolean busy) {
-        return willing(placement, group)
+        int successor = willing(placement, group)
                 .findFirst()
-                .or(() -> keepingUp(placement, group).findFirst())
+                .or(() -> keepingUp(placement, group).filter(_ -> !hasLeft).findFirst())
                 .filter(_ -> !busy || departure.letsBusyLeaderGo(reactor.loop().nowMs()))
                 .orElse(Shard.NO_REPLICA_ID);
+        hasLeft |= successor != Shard.NO_REPLICA_ID;
+        return successor;
     }
 
     private Stream<Integer> willing(Placement placement, Consensus group) {

@@ -62,8 +62,11 @@ public record ArchiveStatus(
                 problems);
     }
 
-    /** Whether payments could wait for the store, and go on. */
+    /** Whether the next stage may start. The gates shut only on a store that payments could wait for. */
     boolean isAllWell() {
-        return shardsLeft.isEmpty() && nodesLeft.isEmpty() && problems.isEmpty() && lagMs < Uplink.BEHIND_MS;
+        boolean keepsUp = problems.isEmpty() && lagMs < Uplink.BEHIND_MS;
+        return shardsLeft.isEmpty()
+                && nodesLeft.isEmpty()
+                && (keepsUp || setting.stage().waits());
     }
 }

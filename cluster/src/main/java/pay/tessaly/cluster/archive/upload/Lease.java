@@ -40,6 +40,7 @@ final class Lease {
         this.url = url;
         this.onFailure = onFailure;
         lookedMs = loop.nowMs();
+        triedMs = lookedMs;
     }
 
     /** Called several times a second. A look that is late is repeated at each, until the store counts as silent. */

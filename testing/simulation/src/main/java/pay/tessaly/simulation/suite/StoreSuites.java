@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.split.Splitter;
+import pay.tessaly.simulation.store.EarlyLoss;
 import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.store.FullStop;
 import pay.tessaly.simulation.store.GateStories;
 import pay.tessaly.simulation.store.Retention;
 import pay.tessaly.simulation.store.StoreOutage;
@@ -22,10 +24,12 @@ final class StoreSuites {
 
     static Stream<Listed> all() {
         return Stream.of(
+                new Listed(new Suite("full-stop", Shape::small, world -> List.of(new FullStop(world))), 2),
                 new Listed(
                         new Suite("gates", GateStories::shape, world -> List.of(new GateStories(world))),
                         GateStories.COUNT),
                 new Listed(new Suite("enable-archive", Shape::small, StoreSuites::enabling), 12),
+                new Listed(new Suite("early-loss", StoreSuites::earlyLossShape, StoreSuites::earlyLoss), 6),
                 new Listed(new Suite("flaky-store", Shape::small, StoreSuites::flakyStore), 12),
                 new Listed(new Suite("store-outage", StoreSuites::outageShape, StoreSuites::outage), 6),
                 new Listed(
@@ -45,6 +49,20 @@ final class StoreSuites {
 
     private static List<Scenario> enabling(World world) {
         return Suites.standard(world, Enabling.underFaults(world), new StoreWeather(world), Splitter.atRandom(world));
+    }
+
+    /** A shard uploads one segment at a time, so a slow store keeps up only with segments that take longer to fill. */
+    private static Shape earlyLossShape(Timeline time) {
+        return Shape.small(time)
+                .withLogSegmentBytes(40_000)
+                .withKeyTtlMs(86_400_000)
+                .withFaultyMs(1000);
+    }
+
+    private static List<Scenario> earlyLoss(World world) {
+        EarlyLoss loss = new EarlyLoss(world);
+        Payments payments = new Payments(world, 50).excusing(loss::isHoldOfLostOrder);
+        return List.of(loss.strike(), payments);
     }
 
     private static List<Scenario> flakyStore(World world) {

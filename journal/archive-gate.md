@@ -1,0 +1,53 @@
+# Nothing leaves a shard before the archive has it
+
+## The problem
+
+A restore from a backup lost all that came after it, and needed every client to send its requests again. Uploading the log isn't enough. Shards upload at different paces, so the store holds no state that the cluster was ever in.
+A prototype that only uploaded lost every node at 200 checkouts a second, with one node's uploads slowed. Of 36 pairs of a checkout shard and a ledger shard, 15 disagreed. With even delays the pairs agreed, but 6 acknowledged payments were gone.
+
+## Where to wait
+
+| Option | Writes of the store in a checkout | Verdict |
+| --- | --- | --- |
+| Apply an entry only once it is stored | 4 | One place, and no way around it. But it puts the store between Raft's commit and the applied index, which checkpoints and copies go by. Not built |
+| Give each shard's roles a router that holds their writes | 2 | Objects that all shards of a reactor share keep the first router that they see, so one shard's gate would hold up another's calls. Not built |
+| **Apply at once, and hold what leaves** | 2 | Built |
+
+So there are two chokepoints and six callers. Every answer passes `ProposalBatcher`, and waits for all that is applied unless its role names an earlier entry. Every gateway call starts in `CallGate`. The outbox, two couriers, a split's child, webhooks and the void of a spare hold call `Gate.whenArchived`.
+The suite `gates` stages each of them against a store that refuses writes, and each has a planted bug. Random faults reach the rare ones too seldom.
+
+The prototype let any read of a completed checkout through. That is wrong once a refund or chargeback changes it. The leader now remembers which sagas changed in entries that aren't stored, so a read waits only for its own saga. As a side effect, stored checkouts stay readable while the store is down.
+
+The prototype also let reads of balances through. They wait here, since a restore could take back an adjustment that such a read had shown.
+
+## What it costs
+
+[The archive's page](../docs/archive.md#what-it-costs) has the figures for a folder. On 8 cores that the nodes shared with the load generator and the gateway, both sides of the comparison missed 100 ms at 5,000 a second: 106 ms without the archive, and 176 with it.
+The added time grows with the load on the reactors, likely because an entry crosses threads five times on its way to the store and back. That wasn't profiled, and nothing has run at 25,000 a second.
+
+## A store that is down
+
+- **One rule refuses writes,** in the batcher, after 2 s. It covers repeats, adjustments and the outbox, which admission would have let through to be held.
+- **The backlog is dropped at 64 MiB,** and a new base replaces it. The refusals alone bound nothing while the archive is being turned on, since nothing waits then.
+- **Only the look for the seal calls a silent store.** Each repeated upload that hangs would keep a copy of its object.
+- **A wrong guess: that a node which can't write knows whose fault that is.** With a full store, only the node that happened to be uploading failed its health check. It gave its shards to idle peers, which could store no base and so answered no reads. Idle nodes now write a probe each second.
+- **The look reads a mark as well as the seal.** An unmounted volume is an empty folder, and has no seal either.
+
+In a real run at 1,000 a second the folder was taken away for 30 s. Refusals began in the third second, the first second after its return accepted 1,410 orders, and the audit was clean.
+
+## Turning it on
+
+Shutting the gates first would stop payments for as long as the old history takes. Shutting them last leaves a moment in which the store lacks what was confirmed just before. Hence three states. The planted bug `on-without-closing` skips the middle one, and the suite `early-loss` then finds a ledger that is ahead of its source or behind it.
+
+A replica could learn of the gate from its own log, and so need no word from the other members. That changes every image. The survey of all members is what a feature level needs too, and has the same price: a member that is down holds it up.
+
+`init --archive` founds the cluster, and then turns the archive on in the usual way. A cluster that was founded with its gates shut on a wrong path could never have served.
+
+## Deleting
+
+A sweep deletes what the sweep before it, ten minutes earlier, already saw superseded. Times in the objects' names would survive a change of the directory's leader, but a wrong clock would then delete a log that is needed. The price is that a cluster which never runs for ten minutes deletes nothing.
+
+## Limits
+
+- A shard uploads one segment at a time. If the store takes longer for 4 MiB than the shard takes to fill them, the archive never comes on, and one that is on writes no further base. The simulation's tiny segments showed that.
+- A new leader lists all of its shard's segments. That is quick in a folder, but a bucket will need a listing that starts late.
