@@ -24,4 +24,4 @@ plant query-changes-state parts reconcile/Reconciler 'ReconcileQuery query = Rec
   'ReconcileQuery query = ReconcileQuery.read(in); state.atGateway().add("USD", 1);'
 
 # A duty that runs before its part exists.
-plant duty-before-its-level upgrade-0.2 part/Duties 'level.atLeast(tag.since())' true
+plant duty-before-its-level upgrade-books-0.2 part/Duties 'level.atLeast(tag.since())' true
