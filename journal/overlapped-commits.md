@@ -45,9 +45,9 @@ The rules are beside the code, in `EarlyCaptures`. Choices:
 
 ## Early completions
 
-These were [given up in 0.4](bugs/completed-checkout-reads-authorized.md), and apply only while a cluster is at the level of 0.3.
+These were [given up in 0.4](bugs/completed-checkout-reads-authorized.md), and their code went when [mixed clusters older than that did](upgrade-floor.md).
 
-The rules are in `EarlyCompletions`. The early `version` is the committed one plus 1, since nothing else changes a checkout that
+The rules were in `EarlyCompletions`. The early `version` is the committed one plus 1, since nothing else changes a checkout that
 waits for the ledger. The feed and the lists wait for the commit. Answering `more: true` instead would never let a reader of a
 busy shard finish.
 

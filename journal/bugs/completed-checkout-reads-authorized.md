@@ -10,4 +10,4 @@
 
 **Cost.** A client that waits for a checkout waits for one more commit. In the simulation `far-apart`, with 30 ms between nodes, the added time rose from 166 to 200 ms at the median, and from 182 to 219 ms at p99 (means of four seeds).
 
-**Test.** The suite `lost-acknowledgement`, with the planted bug `shown-early-at-0.4`. `early-completions` runs at the level of 0.3.
+**Test.** The suite `lost-acknowledgement`. `inherited-outbox`, with the planted bug `serves-before-outbox`, covers a folder that 0.3 left.

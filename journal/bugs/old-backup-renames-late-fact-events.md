@@ -6,11 +6,12 @@
 
 **Cause.** An event's id is made from its record's key, and a late fact's key [changed at the level of 0.4](two-gateways-share-operation-ids.md), since two gateways may use one id.
 
-**Fix.** With one gateway no two facts share an id, so the event's id is made from the old key at every level (`Event.named`). The number of gateways never changes.
+**Fix.** With one gateway no two facts share an id, so the event's id is made from the old key at every level (`Event.view`). The number of gateways never changes.
 
-**It is open** with several gateways. Two facts with one id have one old event id between them, and must have two. They may be on different shards, so neither can tell whether the other exists, and both must take the new form.
+**With several gateways** no one id can serve. Two facts with one id have one old event id between them, and must have two. They may be on different shards, so neither can tell whether the other exists, and both must take the new form.
 Keeping the old form for one of the gateways was weighed: its new events could then collide with another's old ones, and a reader would drop them, which is worse than a repeat.
+So in a restored cluster such an event has both: its `id`, and the old one as `previous_id`.
 
-**Cost.** None.
+**Cost.** A reader that has events of 0.3 must look at that field too.
 
-**Test.** `RestoredEventsTest.thoseOfRelease03KeepTheirIds`. `EventTest.alsoWithSeveralGateways` is expected to fail.
+**Test.** `RestoredEventsTest.thoseOfRelease03KeepTheirIds`, and `EventTest.aRestoredClusterWithSeveralGatewaysGivesThatAsThePreviousId`.

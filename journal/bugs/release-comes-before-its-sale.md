@@ -10,6 +10,6 @@
 If still more are unread, it holds it back until the reader is 10 s past the release there. Waiting for the shard's end would starve a reader that is always behind.
 
 **Cost.** A page with releases takes one more read of each shard concerned. For a reader that is far behind, the order needs clocks within 10 s.
-[The opposite order](refund-comes-before-earlier-release.md) is open.
+All this applies only to releases before 0.5, since later ones [have their event on the checkout's shard](../release-events.md).
 
 **Test.** `FeedOrderTest.aReleaseComesAfterItsSale`.

@@ -1,11 +1,14 @@
 # resent-full-refund-with-failed-part-is-refused
 
-**Found by** a model-run test of the fixes to restores. It is **open**, and no fix has been tried.
+**Found by** a model-run test of the fixes to restores.
 
-**How it shows.** An order and its full refund are from after the backup, and one part failed late. Sent again, the full refund gets 409 `id_reused`, and reads 404. Its parts are booked, and no money is wrong.
+**How it showed.** An order and its full refund are from after the backup, and one part failed late. Sent again, the full refund got 409 `id_reused`, and read 404. Its parts were booked, and no money was wrong.
 
-**Cause.** The failure is booked with the part, so something is left to refund. [`Refunds.isAnothersRefund`](resent-full-refund-takes-later-legs.md) takes that for a sign that the parts belong to another request.
+**Cause.** The failure is booked with the part, so something is left to refund. [`Refunds.isAnothersRefund`](resent-full-refund-takes-later-legs.md) took that for a sign that the parts belong to another request.
+A part that was declined, and booked before its full refund, did the same.
 
-**What a fix needs.** The rule must count what came back from the part itself as refunded. That changes what `apply` does, in the rule that keeps a repeated full refund from paying more.
+**Fix.** The rule counts what came back from the part itself as refunded. It still starts no part once any exists, so a repeat pays nothing more.
 
-**Test.** `ResentFullRefundTest.oneWhosePartFailedLateComesBackToo` is expected to fail.
+**Cost.** It waits for the level of 0.5. Money that became refundable in another way, as by a dispute that was won afterwards, still gives 409: nothing tells that from [a smaller refund with a part's id](full-refund-adopts-a-refund.md).
+
+**Test.** `ResentFullRefundTest.oneWhosePartFailedLateComesBackToo` and `andOneWhoseDeclinedPartIsBookedFirst`.

@@ -8,6 +8,6 @@
 
 **Fix.** `SagaCall.write` checks every command's own `since()`.
 
-**Cost.** None.
+**Cost.** None. Those releases [no longer share a cluster](../upgrade-floor.md) with this one, but the check guards every later level too.
 
 **Test.** `RepeatedRequestTest.aCommandThatAnOldLeaderCannotReadIsRefusedWithoutAskingIt`.

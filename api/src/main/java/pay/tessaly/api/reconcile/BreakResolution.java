@@ -9,7 +9,6 @@ import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Valid;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Break;
@@ -44,20 +43,17 @@ final class BreakResolution {
         };
         note = Valid.reason("note", body.text("note"));
         version = (int) body.whole("version", 1, Integer.MAX_VALUE, 0);
-        direction = body.has("direction") ? direction(exchange, body) : null;
+        direction = body.has("direction") ? direction(body) : null;
         boolean givesMoney = body.has("currency") || body.has("amount");
         if (givesMoney && !moves(direction)) {
             throw body.invalid("amount", "and currency are only for the direction in or out");
         }
         currency = givesMoney ? body.currency("currency") : "";
         amount = givesMoney ? body.whole("amount", 1, Movement.MAX_AMOUNT) : 0;
-        if (givesMoney || version != 0) {
-            exchange.requireLevel(FeatureLevel.V0_4);
-        }
     }
 
-    private static Movement.Type direction(Exchange exchange, Fields body) {
-        exchange.requireLevel(FeatureLevel.V0_3);
+    private static Movement.Type direction(Fields body) {
+
         return switch (body.text("direction")) {
             case "in" -> Movement.Type.UNKNOWN_IN;
             case "out" -> Movement.Type.UNKNOWN_OUT;
@@ -99,7 +95,7 @@ final class BreakResolution {
     }
 
     private void save() {
-        String keyName = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_3) ? exchange.keyName() : "";
+        String keyName = exchange.keyName();
         ReconcileCommand command = direction == null
                 ? new ReconcileCommand.Resolve(id.number(), keyName, how, note, version)
                 : new ReconcileCommand.ResolveUnknown(id.number(), keyName, how, note, direction, currency, amount);

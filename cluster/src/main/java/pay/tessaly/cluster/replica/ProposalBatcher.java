@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.Loop;
@@ -19,7 +18,6 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Oversized;
 import pay.tessaly.cluster.route.Router;
-import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -55,7 +53,6 @@ final class ProposalBatcher implements Leader {
     private record Round(long sentMs, @Nullable Batch batch, List<Read> reads) {}
 
     private final Loop loop;
-    private final View view;
     private final RoundPacer pacer;
     private final Consensus consensus;
     private final BooleanSupplier lacksRoom;
@@ -102,7 +99,6 @@ final class ProposalBatcher implements Leader {
         this.gate = gate;
         machine = stateMachine;
         loop = reactor.loop();
-        view = reactor.view();
         pacer = new RoundPacer(loop.nowMs());
         this.consensus = consensus;
         this.lacksRoom = lacksRoom;
@@ -224,7 +220,7 @@ final class ProposalBatcher implements Leader {
 
     /** A mark changes who counts, and a hand-over needs a log that is all committed, so each has the log to itself. */
     private void overlap() {
-        if (!hasWork() || marking || afterRound != null || !mayOverlap()) {
+        if (!hasWork() || marking || afterRound != null || !pacer.overlaps()) {
             return;
         }
         long waitMs = pacer.waitMs(inFlight(), loop.nowMs());
@@ -237,11 +233,6 @@ final class ProposalBatcher implements Leader {
                 sendSoon();
             });
         }
-    }
-
-    /** An older follower takes a gap among the appends after a silence as a reason to copy the state. */
-    private boolean mayOverlap() {
-        return pacer.overlaps() && view.placement().featureLevel().atLeast(FeatureLevel.V0_3);
     }
 
     private boolean hasWork() {
@@ -258,11 +249,11 @@ final class ProposalBatcher implements Leader {
             consensus.confirm(() -> guard.execute(() -> finish(confirming)));
         } else {
             committing.add(round);
-            if (mayOverlap() && !round.reads.isEmpty()) {
+            if (pacer.overlaps() && !round.reads.isEmpty()) {
                 // The commit also waits for this node's disk, which the reads don't need.
                 consensus.confirmByNextAppends(() -> guard.execute(() -> serveReads(round)));
             }
-            consensus.replicate(batch.seal(loop.wallMs()), mayOverlap());
+            consensus.replicate(batch.seal(loop.wallMs()), pacer.overlaps());
         }
         if (!batches.isEmpty()) {
             sendSoon();
@@ -343,8 +334,7 @@ final class ProposalBatcher implements Leader {
         if (lastCommitTookMs > Consensus.LEASE_MS / 2
                 && inFlight() > 0
                 && sentMs >= nextRenewalMs
-                && sentMs - confirmedMs > Consensus.LEASE_MS / 3
-                && view.placement().featureLevel().atLeast(FeatureLevel.V0_4)) {
+                && sentMs - confirmedMs > Consensus.LEASE_MS / 3) {
             nextRenewalMs = sentMs + RENEWAL_PAUSE_MS;
             consensus.renew(() -> {
                 confirmedMs = Math.max(confirmedMs, sentMs);
