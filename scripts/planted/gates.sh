@@ -22,5 +22,5 @@ plant backlog-has-no-cap long-outages upload/LogUploader 'heldBytes.get() >= max
 plant trust-any-folder unshared-folder upload/Lease 'if (isRightStore)' 'if (true)'
 plant sweep-needed-logs retention control/Sweeper 'neededFrom.getOrDefault(run, Long.MAX_VALUE)' Long.MAX_VALUE
 plant sweep-nothing retention control/ArchiveControl 'sweep(uplink);' ''
-plant leaders-circle-at-a-stop full-stop replica/LeadershipTransfer '!hasLeft' true
+plant leaders-circle-at-a-stop full-stop replica/LeadershipTransfer '!hasTriedUnwilling' true
 plant on-without-closing early-loss control/ArchiveControl 'well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.ON' Stage.ON

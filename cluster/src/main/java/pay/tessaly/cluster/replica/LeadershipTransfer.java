@@ -34,7 +34,7 @@ final class LeadershipTransfer {
     private long handBackAtMs = Long.MIN_VALUE;
     private long soonestHandBackMs = Long.MIN_VALUE;
     private long preferredSeenMs;
-    private boolean hasLeft;
+    private boolean hasTriedUnwilling;
 
     LeadershipTransfer(Reactor reactor, Departure departure, int shardId, int replicaId) {
         this.reactor = reactor;
@@ -111,10 +111,12 @@ final class LeadershipTransfer {
     private int leave(Placement placement, Consensus group, boolean busy) {
         int successor = willing(placement, group)
                 .findFirst()
-                .or(() -> keepingUp(placement, group).filter(_ -> !hasLeft).findFirst())
+                .or(() -> keepingUp(placement, group)
+                        .filter(_ -> !hasTriedUnwilling)
+                        .findFirst())
                 .filter(_ -> !busy || departure.letsBusyLeaderGo(reactor.loop().nowMs()))
                 .orElse(Shard.NO_REPLICA_ID);
-        hasLeft |= successor != Shard.NO_REPLICA_ID;
+        hasTriedUnwilling |= says(unwillingUntilMs, successor);
         return successor;
     }
 
