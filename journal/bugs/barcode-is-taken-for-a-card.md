@@ -18,7 +18,10 @@ A request that was saved is still repeated, by `RulesForNew`.
 | A table of issuers' ranges | It must be bought and kept fresh, and most of Visa's and Mastercard's ranges are in use |
 | Check sellers' ids too | A seller whose id looks like a card could never sell again, since another id is another account |
 
-**Cost.** About one in fifty bare random ids of 16 digits is now refused as an id, and needs a prefix. These forms are no longer found, since ids, lists and coordinates have them too: 13 digits; a number run together with
-its expiry or code; digits in ones, twos, threes or odd groups; groups parted by commas; a number right after `1.`; and a bare Diners or 19-digit number outside `payment_method`.
+**Cost.** About one in fifty bare random ids of 16 digits is now refused as an id, and needs a prefix. These forms are no longer found, since ids, lists and coordinates have them too: 13 digits; a number right after `1.`, or after its expiry with nothing between.
+These are found only after a word such as `card`, or as `payment_method`: a number run together with its expiry; digits in ones, twos, threes or odd groups; groups parted by commas or slashes; and a bare Diners or 19-digit number.
+
+**The first fix gave up too much.** A model's reading of it found that it stored an American Express number typed in fours (`3782 8224 6310 005`), `Kartennr.4242 4242 4242 4242`, and a number with one space missing even right after `card`.
+None of those can be a barcode, so they are refused again.
 
 **Test.** `CardNumbersTest`, `TextRulesTest` and `RepeatedRequestTest`.

@@ -23,9 +23,17 @@ final class CardNumbers {
             + "|(?<![0-9])(?:[0-9]{12,19}"
             + "|(?<!(?<![0-9/])[0-9]{4}[ .-]|\\b[A-Z]{2}[0-9]{2} )"
             + "(?<groups>[0-9]{4}[ .-][0-9]{6}[ .-][0-9]{4,5}"
-            + "|(?:[0-9]{4}[ .-]){3}(?!(?<= )20[0-9]{2}-[01][0-9]-)[0-9]{4})"
+            + "|(?:[0-9]{4}[ .-]){3}(?!(?<= )20[0-9]{2}-[01][0-9]-)[0-9]{4}"
+            + "|3[47][0-9]{2}(?:[ .-][0-9]{4}){2}[ .-][0-9]{3})"
             + "(?![ .-](?!0[1-9]|1[0-2])[0-9]{4})(?:[ .-][0-9]{3})?"
-            + ")(?![0-9A-Za-z_])");
+            + ")(?!(?!(?i:exp|cv[cv]))[0-9A-Za-z_])");
+
+    /** Digits in any groups with one kind of mark between them, or too many for a number alone. Lists and ids look the same. */
+    private static final Pattern LOOSE_DIGITS =
+            Pattern.compile("(?<![0-9])(?:[0-9]{1,11}(?<mark>[ .,/-])[0-9]+(?:\\k<mark>[0-9]+){0,20}|[0-9]{19,})");
+
+    private static final Pattern NUMBER_AND_EXPIRY =
+            Pattern.compile("(3[47][0-9]{13}|[0-9]{16})(?:(?:0[1-9]|1[0-2])[0-9]{0,8})?");
 
     // These two match the end of what comes before a number.
     private static final Pattern NAMES_A_CARD = Pattern.compile(
@@ -58,7 +66,8 @@ final class CardNumbers {
             String before = text.substring(0, number.start());
             // A magnetic stripe has the holder's name next.
             boolean isNamed = NAMES_A_CARD.matcher(before).find() || text.startsWith("^", number.end());
-            if (isNamed || !BEGINS_AN_ID_OR_FRACTION.matcher(before).find()) {
+            boolean isSpaced = number.group().indexOf(' ') >= 0;
+            if (isNamed || isSpaced || !BEGINS_AN_ID_OR_FRACTION.matcher(before).find()) {
                 String groups = number.group("groups");
                 Pattern issued = isNamed || isToken || groups != null ? ANY_SCHEME : COMMON;
                 if (isCard(number.group(), issued) || (groups != null && isCard(groups, issued))) {
@@ -66,7 +75,13 @@ final class CardNumbers {
                 }
             }
         }
-        return false;
+        return LOOSE_DIGITS.matcher(text).results().anyMatch(run -> {
+            Matcher digits = NUMBER_AND_EXPIRY.matcher(run.group().replaceAll("[^0-9]", ""));
+            return digits.matches()
+                    && isCard(digits.group(1), COMMON)
+                    && ((isToken && run.start() == 0)
+                            || NAMES_A_CARD.matcher(text.substring(0, run.start())).find());
+        });
     }
 
     /** Nearly every checkout's ids and texts end here, so this allocates nothing. An escape's letters part no digits. */

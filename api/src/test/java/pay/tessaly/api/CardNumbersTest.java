@@ -66,7 +66,20 @@ class CardNumbersTest {
                 "6011111111111117",
                 "Diners 30569309025904",
                 "card no. 6205500000000000004",
-                "card-4111111111111111"
+                "card-4111111111111111",
+                "3782 8224 6310 005",
+                "3782-8224-6310-005 12/30",
+                "card 4242 4242 42424242",
+                "Visa 4242/4242/4242/4242",
+                "4242424242424242exp12/30",
+                "Kartennr.4242 4242 4242 4242",
+                "card 424242424 2424242",
+                "card: 4242,4242,4242,4242",
+                "Amex 378 282 246 310 005",
+                "Visa 42 42 42 42 42 42 42 42, 12/30",
+                "cc 4 2 4 2 4 2 4 2 4 2 4 2 4 2 4 2",
+                "card 42424242424242421230",
+                "pan=42424242424242421228123"
             })
     void aCardNumberIsFoundHoweverItIsWritten(String text) {
         assertThat(CardNumbers.occursIn(text)).isTrue();
@@ -91,8 +104,22 @@ class CardNumbersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"30569309025904", "6205500000000000004", "6759649826438453", "501800000009"})
-    void aRareCardIsFoundWhereOnlyATokenBelongs(String number) {
+    @ValueSource(
+            strings = {
+                "30569309025904",
+                "6205500000000000004",
+                "6759649826438453",
+                "501800000009",
+                "42424242424242421230",
+                "3782822463100051230",
+                "42424242424242421228123",
+                "42 42 42 42 42 42 42 42",
+                "4 2 4 2 4 2 4 2 4 2 4 2 4 2 4 2",
+                "378 282 246 310 005",
+                "4242,4242,4242,4242",
+                "3782,822463,10005"
+            })
+    void aRareCardOrFormIsFoundWhereOnlyATokenBelongs(String number) {
         assertThat(CardNumbers.occursInToken(number)).isTrue();
         assertThat(CardNumbers.occursIn(number)).isFalse();
     }
@@ -165,6 +192,8 @@ class CardNumbersTest {
                 "INV-2027-######-#######",
                 "40###########",
                 "SD card 45###########",
+                "SD card 45########### 128 GB",
+                "card 4### 2027-01-08 1###",
                 "50###########",
                 "parcel 30############ lost",
                 "36############",
