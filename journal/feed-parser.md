@@ -38,6 +38,7 @@ At 100,000 rows a second that is a twentieth of a core, where it was a quarter.
 
 **Cost.** Each page with rows takes one more small request. A row with an unquoted line break takes two to four, where the guesses mostly took none, so a feed of only such rows is read at one row a request.
 A rate limit may refuse every request that follows another, so those are tried again after pauses. That replaces the answers that were kept from one read to the next.
+The pauses first ended after 3.75 s, so a feed that allowed one request in 5 s never gave a row. A 429 is now outwaited for a minute, and a slower limit still stops the feed.
 A node's check of the gateway's identity and its canaries take one unconfirmed page, since each checks what it sees in another way.
 
 ## What went wrong

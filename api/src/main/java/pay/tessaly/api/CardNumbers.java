@@ -80,7 +80,9 @@ final class CardNumbers {
             return digits.matches()
                     && isCard(digits.group(1), COMMON)
                     && ((isToken && run.start() == 0)
-                            || NAMES_A_CARD.matcher(text.substring(0, run.start())).find());
+                            || NAMES_A_CARD
+                                    .matcher(text.substring(0, run.start()))
+                                    .find());
         });
     }
 

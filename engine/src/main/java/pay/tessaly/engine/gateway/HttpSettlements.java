@@ -23,6 +23,10 @@ public final class HttpSettlements implements Settlements {
     private static final long FIRST_PAUSE_MS = 250;
 
     private static final long LAST_PAUSE_MS = 2000;
+
+    /** No page counts without a further request, so a rate limit that isn't outwaited stops the feed for good. */
+    private static final long RATE_LIMIT_PATIENCE_MS = 60_000;
+
     private static final long NO_FURTHER_TRY = Long.MAX_VALUE;
 
     /** Runs a task after a delay, where the endpoint answers. */
@@ -90,9 +94,9 @@ public final class HttpSettlements implements Settlements {
                     (isLarge ? reactor : here).execute(() -> then.accept(answer));
                 });
             };
-            send(request, isFurther ? FIRST_PAUSE_MS : NO_FURTHER_TRY, failed, first -> {
+            send(request, isFurther ? 0 : NO_FURTHER_TRY, failed, first -> {
                 if (first.mayBeCut()) {
-                    send(request, FIRST_PAUSE_MS, failed, second -> parse.accept(longer(first.body(), second.body())));
+                    send(request, 0, failed, second -> parse.accept(longer(first.body(), second.body())));
                 } else {
                     parse.accept(first.body());
                 }
@@ -110,13 +114,15 @@ public final class HttpSettlements implements Settlements {
         return first.length > second.length ? first : second;
     }
 
-    /** @param pauseMs before the next try, if there is to be one */
-    private void send(Request request, long pauseMs, Consumer<String> failed, Consumer<Response> then) {
+    /** @param waitedMs the sum of the pauses so far, or {@link #NO_FURTHER_TRY} */
+    private void send(Request request, long waitedMs, Consumer<String> failed, Consumer<Response> then) {
         endpoint.send(request, TIMEOUT_MS, response -> {
             if (response.status() == 200) {
                 then.accept(response);
-            } else if (response.status() != 0 && pauseMs <= LAST_PAUSE_MS) {
-                timer.schedule(pauseMs, () -> send(request, 2 * pauseMs, failed, then));
+            } else if (response.status() != 0
+                    && waitedMs < (response.status() == 429 ? RATE_LIMIT_PATIENCE_MS : LAST_PAUSE_MS)) {
+                long pauseMs = Math.min(waitedMs + FIRST_PAUSE_MS, LAST_PAUSE_MS);
+                timer.schedule(pauseMs, () -> send(request, waitedMs + pauseMs, failed, then));
             } else {
                 failed.accept(response.status() == 0 ? "no answer" : "status " + response.status());
             }

@@ -128,6 +128,29 @@ class BrokenOffPagesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {1000, 5000, 60_000})
+    void aFeedThatAnswersOneRequestInEachPeriodIsReadToItsEnd(long periodMs) {
+        List<String> rows = List.of("1,a,fee,,,USD,5,t\n", "2,b,fee,,,USD,6,t\n");
+        long[] leftMs = {0};
+        Settlements feed = new HttpSettlements(
+                (request, timeoutMs, then) -> {
+                    if (leftMs[0] > 0) {
+                        then.accept(new Response(429, Headers.NONE, new byte[0]));
+                    } else {
+                        leftMs[0] = periodMs;
+                        adapter(HEADER, rows).send(request, timeoutMs, then);
+                    }
+                },
+                "key",
+                (pauseMs, task) -> {
+                    leftMs[0] -= pauseMs;
+                    task.run();
+                });
+
+        assertThat(FeedReadingTest.readToEnd(feed)).hasSize(2);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 2, 7, 400})
     void aPageThatTheAdapterHasCappedIsNotTheEnd(int cap) {
         for (int count : List.of(1, cap - 1, cap, cap + 1, 3 * cap, 1000)) {
