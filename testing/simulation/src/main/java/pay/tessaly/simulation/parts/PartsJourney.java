@@ -19,6 +19,8 @@ import pay.tessaly.simulation.world.World;
 public final class PartsJourney implements Scenario {
     private static final long PATIENCE_MS = 60_000;
 
+    private static final int MAX_RESTARTS = 5;
+
     private final World world;
     private final Passages passages;
     private final Witness witness;
@@ -43,8 +45,7 @@ public final class PartsJourney implements Scenario {
             machine.upgrade();
             journey.restart(machine);
         });
-        journey.trade();
-        journey.restart(world.anyMachine());
+        journey.restartFromFullImages();
         journey.moveAllFrom(world.anyMachine());
         journey.splitInto(4);
         QuickRestore.play(world);
@@ -52,7 +53,16 @@ public final class PartsJourney implements Scenario {
         return journey;
     }
 
-    /** Long enough for every replica to save a checkpoint. */
+    /** A node starts from its last checkpoint, which may be from before a new part had anything in it. */
+    private void restartFromFullImages() {
+        for (int left = MAX_RESTARTS;
+                left > 0 && !passages.emptyAt(Passages.Event.RESTART).isEmpty();
+                left--) {
+            trade();
+            restart(world.anyMachine());
+        }
+    }
+
     private void trade() {
         world.time().passMs(world.time().between(6000, 8000));
     }

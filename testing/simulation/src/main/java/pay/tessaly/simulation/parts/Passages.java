@@ -2,8 +2,10 @@ package pay.tessaly.simulation.parts;
 
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
@@ -55,25 +57,30 @@ final class Passages {
         return state;
     }
 
+    /** The parts that have held nothing at any such event. */
+    List<String> emptyAt(Event event) {
+        return ShardKinds.ALL.stream()
+                .flatMap(kind -> tagsOf(kind)
+                        .filter(tag -> befalls(event, kind, tag) && !seen.contains(new Passage(kind, tag, event)))
+                        .map(tag -> tag + " of the " + kind + " shards"))
+                .toList();
+    }
+
+    /** {@link ReleaseEvents} has no section to fill: all that it keeps is in the history. */
+    private Stream<PartTag> tagsOf(String kind) {
+        return emptyState(kind, FeatureLevel.LATEST).parts().stream()
+                .filter(part -> !(part instanceof ReleaseEvents))
+                .map(Part::tag);
+    }
+
     void requireAll() {
-        Set<PartTag> unused = EnumSet.allOf(PartTag.class);
-        for (String kind : ShardKinds.ALL) {
-            for (Part part : emptyState(kind, FeatureLevel.LATEST).parts()) {
-                unused.remove(part.tag());
-                if (part instanceof ReleaseEvents) {
-                    // It has no section: all that it keeps is in the history.
-                    continue;
-                }
-                for (Event event : Event.values()) {
-                    Violation.unless(
-                            !befalls(event, kind, part.tag()) || seen.contains(new Passage(kind, part.tag(), event)),
-                            "%s was empty on the %s shards at every %s; have the Traffic fill it",
-                            part.tag(),
-                            kind,
-                            nameOf(event));
-                }
-            }
+        for (Event event : Event.values()) {
+            List<String> empty = emptyAt(event);
+            Violation.unless(
+                    empty.isEmpty(), "%s was empty at every %s; have the Traffic fill it", empty, nameOf(event));
         }
+        Set<PartTag> unused = EnumSet.allOf(PartTag.class);
+        ShardKinds.ALL.stream().flatMap(this::tagsOf).forEach(unused::remove);
         Violation.unless(unused.isEmpty(), "no shard has a part for %s", unused);
     }
 

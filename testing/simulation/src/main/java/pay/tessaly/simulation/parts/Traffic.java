@@ -74,7 +74,7 @@ final class Traffic {
         send("PUT", path(++orders), """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok_ok", "capture": "%s", "timeout_s": %d, "legs": [
                  {"seller": "main", "amount": 1000, "fee": 90, "tax": 70}, {"seller": "%s", "amount": 400%s}]}""".formatted(
-                        time.any(List.of("automatic", "automatic", "automatic", "manual", "per_leg")),
+                        time.any(List.of("automatic", "automatic", "automatic", "manual", "manual")),
                         time.chance(0.2) ? 3 : 900,
                         seller,
                         time.chance(0.3) ? time.any(DEFERRALS) : ""));
@@ -91,6 +91,9 @@ final class Traffic {
                         method,
                         path,
                         json,
-                        reply -> Violation.unless(reply.status() != 400, "a request is wrong: %s", reply));
+                        reply -> Violation.unless(
+                                reply.status() != 400 && !reply.text("code").equals("invalid_field"),
+                                "a request is wrong: %s",
+                                reply));
     }
 }
