@@ -7,10 +7,10 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 
 | Subject | Entries |
 | --- | --- |
-| A checkout | [Saga, outbox and ledger](saga-outbox-ledger.md), [three commits](overlapped-commits.md), [parked holds](parked-holds.md), [per-leg capture](per-leg-capture.md), [3-D Secure](three-d-secure.md), [search](search.md) |
-| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [proofs after a crash](proofs-after-a-crash.md), [its capacity](gateway-capacity.md), [its identity](gateway-identity.md), [adapters](adapters.md) |
+| A checkout | [Saga, outbox and ledger](saga-outbox-ledger.md), [three commits](overlapped-commits.md), [parked holds](parked-holds.md), [per-leg capture](per-leg-capture.md), [3-D Secure](three-d-secure.md), [search](search.md), [the forms of its records](record-forms.md) |
+| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [proofs after a crash](proofs-after-a-crash.md), [its capacity](gateway-capacity.md), [its identity](gateway-identity.md), [adapters](adapters.md), [the states of a call](call-states.md), [closing a key](closed-keys.md), [a payout's gateway](payout-gateway.md) |
 | The ledger | [Pro rata](pro-rata.md), [pending funds](pending-funds.md), [payout runs](payout-runs.md), [closed periods](closed-periods.md), [the hash chain](hash-chain.md), [a seller's entries](seller-index.md), [exports](journal-export.md), [accounts on disk](accounts-on-disk.md) |
-| Afterwards | [Reconciliation](reconciliation.md), [the feed after a failover](feed-reader.md), [chargebacks](clawbacks.md), [webhooks](webhook-delivery.md) |
+| Afterwards | [Reconciliation](reconciliation.md), [the feed after a failover](feed-reader.md), [its bounds](bounded-reconciliation.md), [the feed's parser](feed-parser.md), [a release's event](release-events.md), [chargebacks](clawbacks.md), [webhooks](webhook-delivery.md) |
 
 ## The cluster
 
@@ -18,8 +18,8 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 | --- | --- |
 | Replication | [The library](consensus.md), [fencing](fencing.md), [the restart rule](restart-rule.md), [a dead peer](quorum-marks.md), [five replicas](five-replicas.md), [election timeouts](election-timeouts.md), [overlapped rounds](overlapped-rounds.md) |
 | Placement | [Planning](placement.md), [moves](moves.md), [splits](splits.md), [gossip](gossip.md), [busy hand-overs](busy-handover.md), [rolling restarts](rolling-restart.md), [reshaping](reshaping.md) |
-| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md) |
-| Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [upgrades](feature-levels.md) |
+| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md), [a bound for everything](bounds.md) |
+| Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [upgrades](feature-levels.md), [the oldest peer](upgrade-floor.md), [a shard's parts](shard-parts.md), [the archive's gate](archive-gate.md) |
 | Size | [What broke at each size](cluster-sizes.md), [costs that grow](growth.md), [packets](packets.md), [1,000 machines](thousand-machines.md) |
 | Access | [Keys and TLS](keys-and-tls.md), [the lease on keys](settings-lease.md), [client and commands](integration.md), [the console](console.md) |
 
