@@ -8,6 +8,9 @@
 
 **Fix.** The commit that reserves a payout chooses a gateway that has the money, and saves it. [The decision](../payout-gateway.md) has the rule, and what it meant for restores and reconciliation.
 
-**Cost.** With several gateways, a client's payout first reads the other ledger shards. A payout that no one gateway covers can still overdraw one.
+**Cost.** With several gateways, a client's payout first reads the other ledger shards.
+
+**Still open: a payout that no one gateway covers** overdraws the richest. That isn't rare at the end of a run that pays everyone. In a model-run test with 300 sales and 150 sellers, one gateway ended at -1043 and the other at 3193, and `reconcile` failed.
+No choice among whole payouts can avoid it: a seller with 1000 at each of two gateways can't be paid 2000 by either. The payout must be divided, or wait for a bank transfer, and neither is built. `PayoutGatewayTest.oneThatNoGatewayCoversAloneOverdrawsNone` is expected to fail.
 
 **Test.** The suite `two-gateways`, `PayoutGatewayTest` and `GatewayChoiceTest`. Planted: `payout-goes-by-hash` and `payout-takes-anothers-money`.

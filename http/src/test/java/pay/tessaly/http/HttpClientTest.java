@@ -12,6 +12,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -237,7 +238,9 @@ class HttpClientTest {
                 assertThat(catchThrowable(ignored.getInputStream()::readAllBytes))
                         .hasMessage("Connection reset");
             }
-            sendMany(client, 1, "/", 20_000);
+            // A call that comes before the client has seen its own close fails unsent, so they keep coming.
+            fixture.clientLoop.scheduleWithFixedDelay(
+                    () -> sendMany(client, 1, "/", 20_000), 0, 200, TimeUnit.MILLISECONDS);
             try (Socket next = busy.accept()) {
                 assertThat(next.getInputStream().readNBytes(3)).asString().isEqualTo("PRI");
             }

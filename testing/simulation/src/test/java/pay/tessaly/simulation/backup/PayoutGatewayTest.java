@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -56,6 +57,20 @@ class PayoutGatewayTest {
         shop.call("PUT", "/v1/sellers/a/payouts/p?wait=5", "{\"currency\": \"USD\", \"amount\": 3000}");
 
         assertThat(payoutsAt(OTHER)).map(OperationRecord::amount).containsExactly(3000L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "payout-is-drawn-on-an-empty-gateway", withExceptions = AssertionError.class)
+    void oneThatNoGatewayCoversAloneOverdrawsNone() {
+        sellAt(USUAL, "a");
+        sellAt(OTHER, "a");
+        shop.call("PUT", "/v1/sellers/a/payouts/p?wait=5", "{\"currency\": \"USD\", \"amount\": 2000}");
+
+        assertThat(List.of(USUAL, OTHER))
+                .allMatch(place -> payoutsAt(place).stream()
+                                .mapToLong(OperationRecord::amount)
+                                .sum()
+                        <= 1000);
     }
 
     /** A pending payout has no row, so only a search shows it. */
