@@ -12,6 +12,7 @@ Drills:
   one-ledger    one ledger shard takes the whole sale on 3 nodes of its own, and its leader's CPU is noted
   two-down      one of 3 nodes restarts while another is dead, which comes back 15 s later
   two-lost      two of 5 nodes with five replicas are killed and their disks deleted, and two new nodes take their place
+  take-over     all 3 nodes are killed and their disks deleted, and the cluster is restored from its archive, in a folder
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
   holds         the sale alone, then beside HOLDS open holds (placed at FILL_RATE), where a node is killed
@@ -19,12 +20,12 @@ Drills:
   rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped.
                 The first three share one copy by hard links. LARGE_ORDERS=1 fills it with orders of 3.7 KB, which is much quicker
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
-  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
+  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, OUTAGE_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
 drill=${1//-/_} RATE=$2
 : "${NODES:=3}" "${ZONES:=3}" "${CORES:=1}" "${FIRST_CPU:=0}" "${NODE_CPUS:=24}" "${TOOL_CPUS:=24-31}" "${PORT:=7000}"
 : "${HOLDS:=1000000}" "${FILL_RATE:=30000}" "${HISTORY_MB:=20000}"
-: "${RAMP_S:=30}" "${WARM_S:=40}" "${HOLD_S:=30}" "${WINDOW_S:=5}"
+: "${RAMP_S:=30}" "${WARM_S:=40}" "${HOLD_S:=30}" "${WINDOW_S:=5}" "${OUTAGE_S:=45}"
 source "$(dirname "$(readlink -f "$0")")/rig.sh"
 mapfile -t all < <(seq "$NODES")
 
@@ -324,6 +325,29 @@ is_current_everywhere() {
 
 lacks_holds() { (($(gauge parked_holds) < HOLDS)); }
 has_no_holds() { (($(gauge parked_holds) == 0)); }
+
+drill_take_over() {
+  mkdir "$folder/archive"
+  INIT_FLAGS="${INIT_FLAGS:-} --archive $folder/archive" found_cluster 3
+  start_sale $((WARM_S + OUTAGE_S + HOLD_S)) $((WARM_S + OUTAGE_S)) 1 2 3
+  at "$WARM_S"
+  stop_nodes KILL 1 2 3
+  note "all are killed, with $(history_mb 1) MB of history and $(du -sm "$folder/archive" | cut -f 1) MiB in the archive"
+  rm -r "$folder"/n{1,2,3}
+  "$tpay" restore "$folder/archive" --into "$folder/restored" --take-over 2>&1 |
+    while read -r line; do [[ $line != *Sealing* ]] || note "replayed"; echo "$line"; done >"$folder/restore.log"
+  note "restored"
+  mv "$folder"/restored/* "$folder"
+  start_nodes 1 2 3
+  for node in 1 2 3; do await "n$node is ready" is_ready "$node"; done
+  note "ready"
+  "$tpay" promote --url "$(url 1)" >/dev/null
+  note "promoted"
+  require_load
+  # Nothing is accepted during the outage, so only the audit counts. Orders that were never answered may leave holds.
+  report || jq -e '.partial_because == [] and (.broken_promises | del(.stray_hold)) == {}' "$folder/report.json" >/dev/null
+  exit
+}
 
 require_load() {
   (($(second) <= duration_s)) || { note "the sale had ended, so raise HOLD_S" && late=1; }

@@ -12,3 +12,5 @@
 
 **No fix is possible** if the cancel isn't sent again before the resume. The protocol has no call that releases one leg, so a leg that was canceled and one that still waits look the same
 in the backup and at the gateway. `UntracedTest.aLegWhoseCancelIsNotSentAgainIsNotCaptured` is expected to fail. Releases of pending funds leave no trace either, but there the error is a debt, and no money moves.
+
+**With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. A cancel is answered only once it is stored: `TakeOverTest.aCanceledLegIsNotCaptured`.

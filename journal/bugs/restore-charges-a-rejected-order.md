@@ -12,3 +12,5 @@
 
 **No fix is possible** for one that is first sent again after the resume. Take two histories from one backup: in one the order was rejected, and in the other never sent. The backup and every read of the gateway are the
 same in both, and so is the request. The second must be charged, or no order ever could be. `UntracedTest.aRejectedOrderThatIsFirstSentAgainAfterTheResumeIsNotCharged` is expected to fail.
+
+**With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. A rejection is shown only once it is stored, so a repeat gets the same answer: `TakeOverTest.aRejectedOrderIsNotCharged`.

@@ -13,3 +13,5 @@ Two ways of leaving a trace were weighed, and neither was built. A cancel could 
 Or a cancel could be refused once a capture may have left, which for an automatic order is from its start. Neither helps an order that is undone by its timeout.
 
 **Test.** `UntracedTest.aCancelWhoseVoidNeverLeftStands` is expected to fail. `butLeavesTheSameRecordAsOneThatCameTooLate` plays both histories, and finds the gateway's two records equal.
+
+**With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. `compensating` is shown only once the cancel is stored, and the restored cluster finishes the undoing: `TakeOverTest.aCancelWhoseVoidNeverLeftStands`.

@@ -17,3 +17,5 @@ They have the same backup and the same feed, the callback was taken by the lost 
 No time bounds a failure, so this holds for each operation, and a restore that is always right must read every one in the history before it pays its seller.
 
 At the 256 searches that a leader keeps in flight, and 100 ms each, that is over four days for a billion of them on one shard. So a fix is possible for a short history only, and none was built. `LostFailuresTest.andWithoutOne` is expected to fail.
+
+**With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. The failure's callback is acknowledged only once its booking is stored: `TakeOverTest.aCaptureThatFailedWithoutARowStaysUndone`.

@@ -16,3 +16,5 @@ It does hold for a schedule from after the backup, unless that is [made again wi
 And no restored node can stop an old one, so the manual's step 4 replaces the gateway's key.
 
 **Test.** `UntracedTest.aPendingPayoutThatNobodyNamesIsNotPaidAgain` is expected to fail. `RecoveryTest.whatTheGatewayTookIsBookedBehindAChargeback` has the part that is fixed.
+
+**With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. A payout is stored before it is sent, so the restored cluster has it, and its money stays reserved. The seal stops the old nodes. `TakeOverTest.aPendingPayoutIsNotPaidAgain` shows the first, and the suite `take-over` the second.

@@ -1,6 +1,6 @@
 # two-old-disks-look-healthy
 
-**Found by** a model's reading of this project's manual and journal. **Partly fixed.** The rest has no fix.
+**Found by** a model's reading of this project's manual and journal. **Fixed with an archive.** Without one it is partly fixed, and the rest has no fix.
 
 **How it showed.** Two replicas of three, or three of five, start on old copies of their folders, or on folders from one drill. Confirmed writes are then lost with no sign.
 
@@ -19,3 +19,7 @@ Only something outside the folders that can't go back, such as a counter in hard
 **Cost.** A restart beside a node that is out takes 1 s longer. If a node with the wrong history has been serving and all the others restart, they wait until it is stopped and they are restarted. One more flag between nodes, from the level of 0.4 on.
 
 **Test.** `old-disks` and `five-old-disks`, with the planted `absent-peer-unheard`, `drill-outvotes` and `fork-unseen`. `OpenOutagesTest.twoOldDisksLoseNothingWhileTheThirdNodeIsSilent` is expected to fail.
+
+**With an archive it is gone,** since the store is such a thing that can't go back. A replica that starts beside no running peer takes [the archive's end as a floor](../restoring-the-archive.md#old-disks), so the old disks elect nobody. They catch up once X is heard,
+and otherwise a restore has everything. That holds for copies that are newer than the last base too. The directory gives up asking after 10 s, so its own old copies still pass if the store is down just then.
+The tests are `ArchiveFloorTest` and the suite `archived-old-disks`, with the planted `old-disks-unchecked`.

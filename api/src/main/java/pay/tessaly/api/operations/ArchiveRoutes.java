@@ -1,5 +1,6 @@
 package pay.tessaly.api.operations;
 
+import pay.tessaly.cluster.placement.StandbySetting;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +38,9 @@ record ArchiveRoutes(ArchiveControl archive) {
         String url = body.text("url");
         if (url.isEmpty() || url.length() > MAX_URL_CHARS || url.chars().anyMatch(Character::isISOControl)) {
             throw Problem.invalid("url", "must be 1 to " + MAX_URL_CHARS + " characters, none of them a control");
+        }
+        if (StandbySetting.isOn(exchange.placement())) {
+            throw new Problem(409, "not_promoted", "a drill or a standby must not start an archive beside its original's");
         }
         boolean replaces = body.flag("replace");
         exchange.requireLevel(FeatureLevel.V0_5);

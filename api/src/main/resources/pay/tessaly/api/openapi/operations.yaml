@@ -163,13 +163,14 @@ calls:
   GET /v1/restore:
     operationId: getRestore
     summary: How far a restored cluster has caught up with the gateway
-    description: Any other cluster answers 404.
+    description: It is for a backup's restore. One from an archive answers 409 `not_promoted` until it is promoted, and any other cluster 404.
     parameters:
       - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
     answers: {200: Restore}
   POST /v1/restore/promote:
     operationId: promote
     summary: Declare that a restored cluster is the live one
+    description: After a take-over from an archive it is `live` at once. A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted.
     answers: {200: Promoted}
   POST /v1/restore/book:
     operationId: bookLostPayments

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.restore;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -74,19 +75,12 @@ public final class ArchivedCluster {
         return -1;
     }
 
-    /** By shard, the last entry that any node has noted as stored. A replay that falls short of it lacks an object. */
-    Map<Integer, Long> entriesReliedOn() {
-        Map<Integer, Long> entries = new HashMap<>();
-        for (long run : Names.numbersIn(store.list(epoch.runs()))) {
+    /** The last object of each node's log, which says what that node had noted as stored. */
+    Stream<LogObject> lastObjects() {
+        return Names.numbersIn(store.list(epoch.runs())).stream().flatMap(run -> {
             long last = lastObjectOf(run);
-            if (last >= 0) {
-                store.find(new LogObject.Name(run, last).in(epoch), LogObject::read)
-                        .ifPresent(object -> object.counted()
-                                .forEach(each ->
-                                        entries.merge(each.shard(), each.entry().index(), Math::max)));
-            }
-        }
-        return entries;
+            return last < 0 ? Stream.empty() : store.find(new LogObject.Name(run, last).in(epoch), LogObject::read).stream();
+        });
     }
 
     /** Gives the segments that cover a stretch of a shard's history, in order. The first may start earlier. */

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.restore;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -56,7 +57,13 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
      * @throws RestoreException if an object that is needed for that is missing or damaged
      */
     public void load() {
-        Map<Integer, Long> reliedOn = cluster.entriesReliedOn();
+        Map<Integer, Long> reliedOn = new HashMap<>();
+        cluster.lastObjects().forEach(last -> {
+            if (last.placement() > placement.version()) {
+                throw BlockingStore.missing(cluster.epoch().placement(last.placement()));
+            }
+            last.counted().forEach(each -> reliedOn.merge(each.shard(), each.entry().index(), Math::max));
+        });
         foreground.forEach(shards, ShardReplay::load);
         catchUp(shards, foreground::forEach, _ -> {});
         foreground.forEach(shards, ShardReplay::save);

@@ -17,7 +17,7 @@ import pay.tessaly.cluster.store.LogPosition;
  * @param tail the history from the end of the segments below to where it ended at that entry
  */
 public record Base(Lineage lineage, byte[] image, Segment tail) implements Encodable {
-    /** @param log the shard's later entries are in this object, which may not exist yet, and in the ones after it */
+    /** @param log the shard's later entries are in this object and the ones after it. At least one of them is stored before the base */
     public record Name(int shard, long entry, LogObject.Name log) {
         public String in(Names.Epoch epoch) {
             return epoch.bases(shard)

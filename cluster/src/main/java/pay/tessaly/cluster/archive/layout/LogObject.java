@@ -13,9 +13,10 @@ import pay.tessaly.cluster.store.LogPosition;
  * gap from one of its {@link Base bases} on, until that leader's term ends or it writes another base.
  *
  * @param stored the run's objects with lower numbers were all stored when this one was made. So if one is missing, it was lost
+ * @param placement the version of the last placement that the run had stored by then, or 0
  * @param counted for each shard that the run has led, the last entry that counted as archived by then
  */
-public record LogObject(long stored, List<Counted> counted, List<Entry> entries) implements Encodable {
+public record LogObject(long stored, long placement, List<Counted> counted, List<Entry> entries) implements Encodable {
     /** How many objects share a folder, so that a run's last one is found by two short listings. */
     public static final int PAGE_OBJECTS = 1000;
 
@@ -41,15 +42,14 @@ public record LogObject(long stored, List<Counted> counted, List<Entry> entries)
     public void write(Encoder out) {
         FeatureLevel.V0_5
                 .writeMark(out)
-                .number(stored)
+                .number(stored).number(placement)
                 .list(counted, (each, to) -> each.entry.write(to.number(each.shard)))
                 .list(entries, (entry, to) -> entry.item.write(to.number(entry.shard)));
     }
 
     public static LogObject read(Decoder in) {
         FeatureLevel.readMark(in);
-        return new LogObject(
-                in.number(),
+        return new LogObject(in.number(), in.number(),
                 in.list(from -> new Counted(from.count(), LogPosition.read(from))),
                 in.list(from -> new Entry(from.count(), LogItem.read(from))));
     }

@@ -49,6 +49,7 @@ final class LogUploader {
 
     private static final class Upload {
         final Map<Sender, Long> lastEntries = new LinkedHashMap<>();
+        final List<Runnable> waiting = new ArrayList<>();
         final long startedMs;
         int bytes;
         boolean isDone;
@@ -71,6 +72,8 @@ final class LogUploader {
     private volatile long nextNumber;
     private volatile long waitingSinceMs = NOT_WAITING;
     private volatile long probedMs = NOT_WAITING;
+    private final List<Runnable> awaitingObject = new ArrayList<>();
+    private final AtomicLong placement = new AtomicLong();
     private long lastWriteMs = Long.MIN_VALUE;
     private boolean timerSet;
 
@@ -112,6 +115,20 @@ final class LogUploader {
         });
     }
 
+    /** On any reactor. The next object tells of it, so that a restore can notice if it is deleted. */
+    void notePlacement(long version) {
+        placement.accumulateAndGet(version, Math::max);
+        writeObject(() -> {});
+    }
+
+    /** On any reactor. Makes an object even if there is no entry, and goes on, on this uploader's loop, once that is stored. */
+    void writeObject(Runnable then) {
+        loop.execute(() -> {
+            awaitingObject.add(then);
+            startIfDue();
+        });
+    }
+
     private static int bytesOf(LogItem item) {
         return item.batch().length + ENTRY_OVERHEAD_BYTES;
     }
@@ -129,7 +146,7 @@ final class LogUploader {
     }
 
     private void startIfDue() {
-        if (timerSet || queue.isEmpty() || uploads.size() >= MAX_UPLOADS) {
+        if (timerSet || (queue.isEmpty() && awaitingObject.isEmpty()) || uploads.size() >= MAX_UPLOADS) {
             return;
         }
         long nextStartMs = lastWriteMs + intervalMs;
@@ -148,6 +165,8 @@ final class LogUploader {
     private void start() {
         Upload upload = new Upload(loop.nowMs());
         lastWriteMs = upload.startedMs;
+        upload.waiting.addAll(awaitingObject);
+        awaitingObject.clear();
         List<LogObject.Entry> entries = new ArrayList<>();
         while (!queue.isEmpty() && upload.bytes < MAX_OBJECT_BYTES) {
             Queued next = queue.remove();
@@ -157,7 +176,7 @@ final class LogUploader {
         }
         LogObject.Name name = next();
         Encoder content = new Encoder(upload.bytes);
-        new LogObject(name.number() - uploads.size(), countedSoFar(), entries).write(content);
+        new LogObject(name.number() - uploads.size(), placement.get(), countedSoFar(), entries).write(content);
         nextNumber = name.number() + 1;
         uploads.add(upload);
         waitingSinceMs = uploads.getFirst().startedMs;
@@ -176,6 +195,7 @@ final class LogUploader {
             Upload first = uploads.remove();
             heldBytes.addAndGet(-first.bytes);
             first.lastEntries.forEach(Sender::onStored);
+            first.waiting.forEach(Runnable::run);
         }
         waitingSinceMs = uploads.isEmpty() ? NOT_WAITING : uploads.getFirst().startedMs;
         startIfDue();

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.archive.upload;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -66,7 +67,6 @@ public final class ShardUploader implements Uploader {
     /** Null until the first base is made, and again after the node's log was full. */
     private @Nullable Chain chain;
 
-    private Base.@Nullable Name lastBase;
     private long segmentsEnd = UNKNOWN;
     private long archived = NOTHING;
     private long nextBaseMs;
@@ -170,11 +170,10 @@ public final class ShardUploader implements Uploader {
             // A successor has uploaded more than this replica has, or the store is behind.
             return false;
         }
-        return chain == null
-                || lastBase == null
-                || (loop.nowMs() >= nextBaseMs && !lastBase.log().equals(uplink.log.next()));
+        return chain == null || loop.nowMs() >= nextBaseMs;
     }
 
+    /** Its log is begun first, so a base without one shows that objects were deleted. */
     private void uploadBase() {
         Snapshot snapshot = term.store().snapshot(term.machine());
         Lineage lineage = term.store().log().lineage();
@@ -183,15 +182,16 @@ public final class ShardUploader implements Uploader {
         Chain continued = chain == null ? new Chain(name.entry()) : chain;
         chain = continued;
         long madeMs = loop.nowMs();
+        CompletableFuture<Boolean> hasLog = new CompletableFuture<>();
+        uplink.log.writeObject(() -> hasLog.complete(true));
         readHistory(
                 snapshot.historyEnd(),
                 tail -> offReactor(
                         new Base(lineage, snapshot.image(), tail)::toBytes,
-                        content -> calls.put(name.in(uplink.epoch()), content, () -> onBase(name, continued, madeMs))));
+                        content -> hasLog.thenRun(() -> loop.execute(() -> calls.put(name.in(uplink.epoch()), content, () -> onBase(continued, madeMs))))));
     }
 
-    private void onBase(Base.Name name, Chain continued, long madeMs) {
-        lastBase = name;
+    private void onBase(Chain continued, long madeMs) {
         nextBaseMs = loop.nowMs() + BASE_EVERY_MS - loop.random().nextLong(BASE_EVERY_MS / 5);
         // No base named its log meanwhile, and such objects are in the end deleted.
         if (continued.hasBase || loop.nowMs() - madeMs < BASE_EVERY_MS) {

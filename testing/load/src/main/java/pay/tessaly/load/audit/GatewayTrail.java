@@ -13,7 +13,8 @@ final class GatewayTrail {
         AUTHORIZATION_DECLINED,
         CAPTURE_DECLINED,
         DECLINED,
-        FAULTED
+        FAULTED,
+        MORE_THAN_A_HOLD
     }
 
     private final byte[] marks;
@@ -35,6 +36,7 @@ final class GatewayTrail {
         mark(number, Mark.AUTHORIZATION_DECLINED, declined && operation.type() == OperationType.AUTHORIZATION);
         mark(number, Mark.CAPTURE_DECLINED, declined && operation.type() == OperationType.CAPTURE);
         mark(number, Mark.FAULTED, operation.faulted());
+        mark(number, Mark.MORE_THAN_A_HOLD, operation.type() != OperationType.AUTHORIZATION);
         firstUs[number] = Math.min(firstUs[number], operation.createdUs());
         if (outcome == Outcome.SUCCEEDED && operation.type() != OperationType.VOID) {
             lastMoneyUs[number] = Math.max(lastMoneyUs[number], operation.decidedUs());

@@ -40,7 +40,8 @@ record Lifetimes(Sightings seen, GatewayTrail trail, Pass pass, long skewUs) {
                     "existed before " + show(allowedUs) + ", when every submit so far had been refused");
         }
         if (status == Status.UNSEEN) {
-            seen.broken(Promise.DURABLE, number, "reached the gateway or the journal, but no node has it");
+            boolean isMoreThanAHold = hasEntries || trail.has(number, GatewayTrail.Mark.MORE_THAN_A_HOLD);
+            seen.broken(isMoreThanAHold ? Promise.DURABLE : Promise.STRAY_HOLD, number, "reached the gateway or the journal, but no node has it");
             return NEVER;
         }
         if (startedUs == NEVER) {

@@ -5,6 +5,8 @@ import java.util.Locale;
 /** What the audit checks. */
 public enum Promise {
     DURABLE("saved work is there"),
+    /** Apart from {@link #DURABLE}, since a cluster that is lost and restored from its archive may break this one alone. */
+    STRAY_HOLD("an order that nobody was shown leaves no hold"),
     REFUSED("refused work is not"),
     ONCE("money moves at most once, in the right amount"),
     MEANING("a final status matches the gateway"),

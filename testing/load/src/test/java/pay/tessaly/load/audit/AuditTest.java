@@ -142,6 +142,14 @@ class AuditTest {
     void lostCheckoutThatOnlyTheGatewayKnows() throws Exception {
         sale.history.checkouts().maySave(sale.history.checkouts().ask(NOT_YET_SENT, 0));
         sale.operate(OperationType.AUTHORIZATION, Outcome.SUCCEEDED, NOT_YET_SENT, "", sale.plan.total(NOT_YET_SENT));
+        assertBroken(Promise.STRAY_HOLD);
+    }
+
+    @Test
+    void lostCheckoutThatWentBeyondItsHold() throws Exception {
+        sale.history.checkouts().maySave(sale.history.checkouts().ask(NOT_YET_SENT, 0));
+        sale.operate(OperationType.AUTHORIZATION, Outcome.SUCCEEDED, NOT_YET_SENT, "", sale.plan.total(NOT_YET_SENT));
+        sale.operate(OperationType.VOID, Outcome.SUCCEEDED, NOT_YET_SENT, "", 0);
         assertBroken(Promise.DURABLE);
     }
 

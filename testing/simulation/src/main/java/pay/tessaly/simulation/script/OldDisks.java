@@ -34,6 +34,17 @@ public final class OldDisks implements Scenario {
         most = world.machines().subList(minority, world.shape().replicas());
     }
 
+    /** With an archive, nothing may be lost even while the others are silent. */
+    public Scenario withArchive() {
+        return new Scenario() {
+            @Override
+            public void inspect() {
+                goBackUnseen();
+                saves.requireKept();
+            }
+        };
+    }
+
     @Override
     public void inspect() {
         List<Runnable> scripts = List.of(this::snapshots, this::drill, this::lossShows);

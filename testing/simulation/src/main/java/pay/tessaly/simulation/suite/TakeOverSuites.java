@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.script.OldDisks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -27,7 +28,13 @@ final class TakeOverSuites {
         return Stream.of(
                 listed("take-over", TakeOverSuites::payments, 10),
                 listed("take-over-finance", (world, _) -> List.of(new FinanceTeam(world)), 2),
-                listed("take-over-books", (world, _) -> books(world), 1));
+                listed("take-over-books", (world, _) -> books(world), 1),
+                new Suites.Listed(
+                        new Suite(
+                                "archived-old-disks",
+                                time -> Shape.small(time).withNodes(3, 0).withShards(1, 1).withFaultyMs(1),
+                                world -> List.of(Enabling.atOnce(world), new OldDisks(world).withArchive(), new ReplicasAgree(world))),
+                        3));
     }
 
     private static Suites.Listed listed(String name, BiFunction<World, TotalLoss, List<Scenario>> work, int seeds) {

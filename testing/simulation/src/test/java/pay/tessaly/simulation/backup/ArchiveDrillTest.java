@@ -60,6 +60,7 @@ class ArchiveDrillTest {
 
         assertThat(shop.payable("a")).isEqualTo((SALES + 19) * 1000);
         assertThat(operator.tryToPromote().text("code")).isEqualTo("drill");
+        assertThat(shop.call("PUT", "/v1/cluster/archive", "{\"url\": \"/archive\", \"replace\": true}").status()).isEqualTo(409);
         world.time().passMs(120_000);
         assertThat(shop.steps.verify()).isEqualTo("passed");
         assertThat(calls).isEmpty();
@@ -130,6 +131,26 @@ class ArchiveDrillTest {
         log.subList(log.size() - 5, log.size()).forEach(objects::remove);
 
         assertThatThrownBy(operator::drill).hasMessageContaining("the archive lacks its last objects");
+    }
+
+    @Test
+    void anArchiveWithoutItsLogsIsRefused() {
+        world.machines().forEach(Machine::destroy);
+        world.time().passMs(1000);
+        namesWith("/log/").forEach(objects::remove);
+
+        assertThatThrownBy(operator::drill).hasMessageContainingAll("/log/", "is missing");
+    }
+
+    @Test
+    void soIsOneWithoutItsNewestSettings() {
+        shop.call("POST", "/v1/intake/payouts/pause", "");
+        world.time().passMs(1000);
+        world.machines().forEach(Machine::destroy);
+        String newest = namesWith("/placement/").getLast();
+        objects.remove(newest);
+
+        assertThatThrownBy(operator::drill).hasMessageContaining(newest + " is missing");
     }
 
     private String logOf(int shard) {

@@ -1,0 +1,11 @@
+# shellcheck shell=bash
+# Restoring from the archive, and the check of old disks against it.
+plant restore-reads-no-log take-over restore/Replay 'catchUp(shards, foreground::forEach, _ -> {});' '' \
+  'replay.entry() < reliedOn' false
+plant restore-acknowledges-nothing take-over restore/ArchiveRestore 'cut.acknowledge();' ''
+plant restore-outwaits-no-lease take-over restore/Succession 'store.foreground().sleep(Mark.LEASE_OVER_EVERYWHERE_MS);' ''
+plant restore-seals-nothing take-over restore/Succession 'store.putIfAbsent(old.names().sealed(), mark(newClusterId));' ''
+plant restore-takes-old-base take-over restore/ShardReplay 'entry < newest.entry() || next.run() != newest.log().run()' false
+plant child-has-own-stream take-over restore/Cut 'own > 0 || origin == null' true
+plant standby-acts take-over placement/StandbySetting 'return placement.settings().containsKey(NAME);' 'return false;'
+plant old-disks-unchecked archived-old-disks replica/RestartRule 'isBehindArchive = furthest().isBefore(archived);' ''
