@@ -1,6 +1,5 @@
 package pay.tessaly.api.operations;
 
-import pay.tessaly.cluster.placement.StandbySetting;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +17,7 @@ import pay.tessaly.cluster.archive.control.StoreCheck;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.json.Json;
 import tools.jackson.core.JsonGenerator;
 
@@ -40,7 +40,8 @@ record ArchiveRoutes(ArchiveControl archive) {
             throw Problem.invalid("url", "must be 1 to " + MAX_URL_CHARS + " characters, none of them a control");
         }
         if (StandbySetting.isOn(exchange.placement())) {
-            throw new Problem(409, "not_promoted", "a drill or a standby must not start an archive beside its original's");
+            throw new Problem(
+                    409, "not_promoted", "a drill or a standby must not start an archive beside its original's");
         }
         boolean replaces = body.flag("replace");
         exchange.requireLevel(FeatureLevel.V0_5);

@@ -1,14 +1,12 @@
 package pay.tessaly.cluster.restore;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Mark;
@@ -79,7 +77,9 @@ public final class ArchivedCluster {
     Stream<LogObject> lastObjects() {
         return Names.numbersIn(store.list(epoch.runs())).stream().flatMap(run -> {
             long last = lastObjectOf(run);
-            return last < 0 ? Stream.empty() : store.find(new LogObject.Name(run, last).in(epoch), LogObject::read).stream();
+            return last < 0
+                    ? Stream.empty()
+                    : store.find(new LogObject.Name(run, last).in(epoch), LogObject::read).stream();
         });
     }
 

@@ -1,9 +1,9 @@
 package pay.tessaly.cluster.restore;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +62,8 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
             if (last.placement() > placement.version()) {
                 throw BlockingStore.missing(cluster.epoch().placement(last.placement()));
             }
-            last.counted().forEach(each -> reliedOn.merge(each.shard(), each.entry().index(), Math::max));
+            last.counted()
+                    .forEach(each -> reliedOn.merge(each.shard(), each.entry().index(), Math::max));
         });
         foreground.forEach(shards, ShardReplay::load);
         catchUp(shards, foreground::forEach, _ -> {});

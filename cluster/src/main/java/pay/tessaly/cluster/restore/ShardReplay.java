@@ -80,7 +80,8 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         Optional<Base.Name> newest = cluster.newestBase(shard.id());
         if (newest.isEmpty()) {
             open(ShardFiles.START);
-        } else if (cluster.lastObjectOf(newest.get().log().run()) < newest.get().log().number()) {
+        } else if (cluster.lastObjectOf(newest.get().log().run())
+                < newest.get().log().number()) {
             throw BlockingStore.missing(newest.get().log().in(cluster.epoch()));
         } else if (!loadSaved(newest.get())) {
             load(newest.get());

@@ -42,14 +42,17 @@ public record LogObject(long stored, long placement, List<Counted> counted, List
     public void write(Encoder out) {
         FeatureLevel.V0_5
                 .writeMark(out)
-                .number(stored).number(placement)
+                .number(stored)
+                .number(placement)
                 .list(counted, (each, to) -> each.entry.write(to.number(each.shard)))
                 .list(entries, (entry, to) -> entry.item.write(to.number(entry.shard)));
     }
 
     public static LogObject read(Decoder in) {
         FeatureLevel.readMark(in);
-        return new LogObject(in.number(), in.number(),
+        return new LogObject(
+                in.number(),
+                in.number(),
                 in.list(from -> new Counted(from.count(), LogPosition.read(from))),
                 in.list(from -> new Entry(from.count(), LogItem.read(from))));
     }

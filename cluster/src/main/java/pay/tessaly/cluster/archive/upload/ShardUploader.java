@@ -1,7 +1,7 @@
 package pay.tessaly.cluster.archive.upload;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -188,7 +188,8 @@ public final class ShardUploader implements Uploader {
                 snapshot.historyEnd(),
                 tail -> offReactor(
                         new Base(lineage, snapshot.image(), tail)::toBytes,
-                        content -> hasLog.thenRun(() -> loop.execute(() -> calls.put(name.in(uplink.epoch()), content, () -> onBase(continued, madeMs))))));
+                        content -> hasLog.thenRun(() -> loop.execute(
+                                () -> calls.put(name.in(uplink.epoch()), content, () -> onBase(continued, madeMs))))));
     }
 
     private void onBase(Chain continued, long madeMs) {

@@ -48,7 +48,9 @@ class LayoutTest {
     void objectsReadBack() {
         var position = new LogPosition(3, 40);
         var base = new Base(new Lineage(List.of(), position), new byte[] {1}, new Segment(20, new byte[] {2, 3}));
-        var log = new LogObject(9, 9,
+        var log = new LogObject(
+                9,
+                9,
                 List.of(new LogObject.Counted(5, new LogPosition(3, 39))),
                 List.of(new LogObject.Entry(5, new LogItem(position, new byte[] {4}))));
 

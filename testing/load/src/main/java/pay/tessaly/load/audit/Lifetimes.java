@@ -41,7 +41,10 @@ record Lifetimes(Sightings seen, GatewayTrail trail, Pass pass, long skewUs) {
         }
         if (status == Status.UNSEEN) {
             boolean isMoreThanAHold = hasEntries || trail.has(number, GatewayTrail.Mark.MORE_THAN_A_HOLD);
-            seen.broken(isMoreThanAHold ? Promise.DURABLE : Promise.STRAY_HOLD, number, "reached the gateway or the journal, but no node has it");
+            seen.broken(
+                    isMoreThanAHold ? Promise.DURABLE : Promise.STRAY_HOLD,
+                    number,
+                    "reached the gateway or the journal, but no node has it");
             return NEVER;
         }
         if (startedUs == NEVER) {

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.script.OldDisks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -13,6 +12,7 @@ import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
 import pay.tessaly.simulation.restore.TotalLoss;
 import pay.tessaly.simulation.scale.Operator;
+import pay.tessaly.simulation.script.OldDisks;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Scenario;
@@ -32,8 +32,14 @@ final class TakeOverSuites {
                 new Suites.Listed(
                         new Suite(
                                 "archived-old-disks",
-                                time -> Shape.small(time).withNodes(3, 0).withShards(1, 1).withFaultyMs(1),
-                                world -> List.of(Enabling.atOnce(world), new OldDisks(world).withArchive(), new ReplicasAgree(world))),
+                                time -> Shape.small(time)
+                                        .withNodes(3, 0)
+                                        .withShards(1, 1)
+                                        .withFaultyMs(1),
+                                world -> List.of(
+                                        Enabling.atOnce(world),
+                                        new OldDisks(world).withArchive(),
+                                        new ReplicasAgree(world))),
                         3));
     }
 

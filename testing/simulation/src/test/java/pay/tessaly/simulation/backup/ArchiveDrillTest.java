@@ -60,7 +60,9 @@ class ArchiveDrillTest {
 
         assertThat(shop.payable("a")).isEqualTo((SALES + 19) * 1000);
         assertThat(operator.tryToPromote().text("code")).isEqualTo("drill");
-        assertThat(shop.call("PUT", "/v1/cluster/archive", "{\"url\": \"/archive\", \"replace\": true}").status()).isEqualTo(409);
+        assertThat(shop.call("PUT", "/v1/cluster/archive", "{\"url\": \"/archive\", \"replace\": true}")
+                        .status())
+                .isEqualTo(409);
         world.time().passMs(120_000);
         assertThat(shop.steps.verify()).isEqualTo("passed");
         assertThat(calls).isEmpty();

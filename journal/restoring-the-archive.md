@@ -1,0 +1,54 @@
+# Restoring from the archive
+
+**Problem.** A backup's restore takes eight steps, needs every client to send its requests again, and still has faults that [are proved to have no fix](bugs/restore-charges-a-rejected-order.md).
+[The gate](archive-gate.md) puts everything that leaves a shard into a store first. What was left to decide was how to turn that store into a cluster, once, beside nodes that may still run.
+
+## From objects to folders
+
+A restore replays each shard offline, through the real state machines, and leaves it in a backup's form. From there on both kinds of restore are the same code (`NodeFolders`, `Refounding`).
+Nothing of [the recovery](recovery.md) runs: open calls are inherited as by a new leader.
+
+| Question | Options | Chosen because |
+| --- | --- | --- |
+| What keeps a standby quiet? | The recovery's first stage; a wrapper that freezes the leader; **no lease** | The first stage starts look-ups of every open checkout, and the lost cluster may itself have been in a stage. Gateway calls, timeouts, releases and runs all ask for the lease already |
+| When is the old cluster sealed? | First, replaying during the wait; **after a first replay** | A wrong key or a damaged object would stop a running cluster for nothing. It costs 15 s that could have overlapped |
+| Who may be promoted? | Whoever wrote the seal; **the first to write `successor`** | A take-over that fails after its seal must be repeatable, and then two sets of folders exist |
+| When does the new archive begin? | At the promotion; **at the first start** | Otherwise one shard could confirm payments before another had a base, and neither archive would be whole. `promote` waits for every base |
+| Old history | Upload it again; share one prefix; **refer to the predecessor's** | An hour of the sale is 250 GB. A fenced node may still finish a segment beyond the cut, so a prefix can't be shared. One empty segment for each shard stands for the old ones, and the uploader needs no change |
+| A second run | Cache the objects; **keep the replayed state** | A cache would hold the history twice, and build the index each time |
+
+Each object has a key of its own, derived from a random salt and its name. One key with random nonces is good for 2³² objects, which three nodes that write every 5 ms reach in 83 days.
+
+## A drill of a running cluster
+
+At any one moment the store has *dropped ≤ posted ≤ made* for each outbox and ledger. But it can't be read at one moment, and no order of reading gives both halves: the first needs the outbox read earlier, and the second later.
+A backup holds the outboxes meanwhile, which a drill mustn't. So it reads everything, then the ledgers on, and then the checkout shards on, and in that last pass posts each entry itself before the outbox can drop it.
+
+The first version fetched a window of log objects at once, but waited for each late one in turn, 2 s apiece. With 10% of the store's calls failing, a simulated drill read more slowly than the cluster wrote, and each pass
+was longer than the last. Repeating the late ones together wasn't enough: one drill still hadn't ended after 160 simulated seconds. They are now repeated after 0.5 s, beside their first tries, and a take-over skips these passes. The suite's worst store now fails 5%.
+A drill must still read faster than its cluster writes, and it takes the nodes' logs one after another. That is untested on many nodes and a slow bucket.
+
+## Telling a missing object from the end
+
+There is no manifest, and uploads overlap, so a gap at the end of a log is normal. Each log object therefore says what its node had counted as stored, and a replay that falls short of that fails.
+That was thought to be enough. A model-run test then deleted the whole `log` folder, and got a restore of the first bases with exit status 0; the newest placements could go unnoticed too.
+Now an object of the log is stored before each base, and one after each placement names it. That adds a small write to a change of leaders, and an idle cluster writes its bases again every five minutes.
+The loss of a log's last objects is still found only if another shard depends on them.
+
+## Old disks
+
+| Option | Outcome |
+| --- | --- |
+| A new leader halts if a base is beyond its log | Not built. It misses copies that are newer than the base. By then the old disks have also elected a leader, so the current replica sets its own copy aside when it returns |
+| **The archive's end is one more floor in [the restart rule](restart-rule.md)** | No leader is elected, so nothing forks, and the shard heals when the current replica is heard |
+| The same at every start | Not built: a node couldn't rejoin while the store is down. A peer that has reached its floor says so in its report, and then the store isn't asked |
+
+The directory asks for 10 s only. Otherwise a lost store and a restart of all nodes would leave no way to name another.
+Two wiped disks beside a current one could go on whenever that one reaches the archive's end. They halt instead, since a lost leader's uploads may still land beyond it.
+
+## Measured
+
+[The manual](../docs/archive.md#how-long-it-takes) has the times. In those two runs the audit found 12 and 117 orders that had reached the gateway and no node, and nothing else. All 117 had only an authorization, and no client had been shown them.
+The audit didn't yet count such holds apart in the first run. They are the price of not gating the first authorization.
+
+The suites `take-over`, `take-over-finance` and `take-over-books` replace the cluster once or twice in a run. `scripts/planted/take-over.sh` has the planted bugs.
