@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -16,6 +18,7 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
@@ -28,7 +31,7 @@ import pay.tessaly.simulation.world.World;
  * commits, and still answers the looks for the seal. That thing must not get out until the store has it, and then must.
  */
 public final class GateStories implements Scenario {
-    public static final int COUNT = 12;
+    public static final int COUNT = 14;
 
     private static final String CHECKOUT = "/v1/checkouts/c1";
     private static final long HELD_MS = 6000;
@@ -77,6 +80,8 @@ public final class GateStories implements Scenario {
                 this::split,
                 this::spareHold,
                 this::lateFailure,
+                this::logWithoutItsBase,
+                this::logAfterAGap,
                 this::whatDoesNotWait);
         // The first leaders have gone where they are preferred by then.
         time.passMs(8000);
@@ -190,6 +195,34 @@ public final class GateStories implements Scenario {
         fillStore();
         world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + payout + "\"}");
         requireHeld("a late failure's notice", () -> historyOf(ShardKinds.CHECKOUT) > before);
+    }
+
+    private void logWithoutItsBase() {
+        makeRoom = world.store().refuseWrites(name -> name.contains("/base/"));
+        int shard = world.placement()
+                .orElseThrow()
+                .shards(ShardKinds.CHECKOUT)
+                .getFirst()
+                .id();
+        world.machines().stream().filter(machine -> machine.leads(shard)).forEach(Machine::kill);
+        requireHeld("a new leader's answer", succeeds("PUT", CHECKOUT, order("tok")));
+    }
+
+    /** Only the next object of each node is refused. */
+    private void logAfterAGap() {
+        Map<String, String> refusedByFolder = new HashMap<>();
+        makeRoom = world.store()
+                .refuseWrites(name -> name.contains("/log/")
+                        && name.equals(
+                                refusedByFolder.computeIfAbsent(name.substring(0, name.lastIndexOf('/')), _ -> name)));
+        world.client().call("PUT", "/v1/checkouts/c0", order("tok"), _ -> {});
+        time.passMs(100);
+        BooleanSupplier isAnswered = succeeds("PUT", CHECKOUT, order("tok"));
+        // Before the node is found to fail alone, and another takes over.
+        Violation.unless(!time.passUntil(isAnswered, 1500), "an answer got out over a gap in the log");
+        makeRoom.run();
+        Violation.unless(
+                time.passUntil(isAnswered, RELEASED_WITHIN_MS), "an answer stays held though the gap is filled");
     }
 
     /** What is stored can be read, and so can a completion that rests only on the ledger's stored entries. */

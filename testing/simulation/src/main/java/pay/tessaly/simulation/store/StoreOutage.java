@@ -2,6 +2,8 @@ package pay.tessaly.simulation.store;
 
 import java.util.List;
 import pay.tessaly.cluster.archive.layout.Mark;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.MemoryStore;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
@@ -37,6 +39,12 @@ public final class StoreOutage implements Scenario {
         store = world.store();
         kind = time.any(List.of(Kind.values()));
         time.count("outages of the store: " + kind, 1);
+        if (time.chance(0.5)) {
+            // Calls that are still being repeated when the lease ends.
+            Response busy = new Response(503, Headers.NONE, new byte[0]);
+            world.gateway()
+                    .intercept(request -> world.isFaulty() && request.method().equals("POST") ? busy : null);
+        }
         time.afterMs(time.between(100, 5000), this::begin);
     }
 
