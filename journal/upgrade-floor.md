@@ -38,3 +38,4 @@ A child that was still filling when a cluster of 0.3 stopped takes its parent's 
 
 The black-box `upgrade` scenario ran from real builds of 0.4.0, 0.3.0 and 0.2.2, once each, on CPUs that other builds and tests were using. No promise was broken. Each run still failed its last step,
 since the load left out 17%, 12% and 6% of its shoppers.
+On eight idle CPUs, the runs from 0.4.0 and from 0.2.2 then passed whole. The one from 0.3.0 wasn't repeated.

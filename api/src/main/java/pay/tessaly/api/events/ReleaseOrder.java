@@ -20,6 +20,7 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
+import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
@@ -77,7 +78,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
     /** A checkout that was lost with its shard has no event to wait for. */
     private static boolean isBeingPosted(Funds funds, Decoder found) {
         return found.choice(Verdict.ALL) == Verdict.OK
-                && funds.awaitsEventOfSale(Checkout.read(funds.checkout(), found));
+                && ReleaseEvents.awaitsEventOfSale(Checkout.read(funds.checkout(), found), funds.seller());
     }
 
     private void hasUnreadSale(List<Funds> released, Consumer<Boolean> then) {

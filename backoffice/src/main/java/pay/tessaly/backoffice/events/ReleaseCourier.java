@@ -17,8 +17,8 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.pending.Funds;
-import pay.tessaly.money.pending.ReleaseEvents;
 import pay.tessaly.money.pending.UntoldReleases;
 import pay.tessaly.money.saga.Reply;
 

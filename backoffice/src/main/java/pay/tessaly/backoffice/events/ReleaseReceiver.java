@@ -9,8 +9,8 @@ import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.split.Redirect;
+import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.pending.Funds;
-import pay.tessaly.money.pending.ReleaseEvents;
 import pay.tessaly.money.saga.Ownership;
 
 /** A checkout shard's leader, as it takes releases for {@link ReleaseEvents}. */

@@ -19,11 +19,11 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Outbox;
+import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.pending.PendingFunds;
-import pay.tessaly.money.pending.ReleaseEvents;
 import pay.tessaly.money.saga.Reply;
 
 /**

@@ -49,8 +49,8 @@ public final class Readings implements Encodable {
 
     /** Drops the metrics that a node of this level can't read, since they are sent by their number. */
     public Readings keepKnownAt(FeatureLevel level) {
-        if (!level.atLeast(FeatureLevel.V0_3)) {
-            values.keySet().removeIf(metric -> metric.compareTo(Metric.RECONCILIATION_LAG) > 0);
+        if (!level.atLeast(FeatureLevel.V0_5)) {
+            values.keySet().removeIf(metric -> metric.compareTo(Metric.WEBHOOK_LAG) > 0);
         }
         return this;
     }

@@ -4,7 +4,6 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.saga.Saga;
 
@@ -46,12 +45,6 @@ public record Funds(
     /** What the event of its release is named by. On the ledger shard it is also its key, and no id starts with this sign. */
     public static String nameOf(String checkout, String seller) {
         return "!f:" + Saga.key(checkout, seller);
-    }
-
-    /** The ledger has a sale before its checkout's shard hears so, and only then does the sale have an event. */
-    public boolean awaitsEventOfSale(Checkout of) {
-        int leg = of.order().legOf(seller);
-        return leg >= 0 && of.isSold(leg) && !of.hasEnded(leg);
     }
 
     Funds plus(long change) {

@@ -1,15 +1,14 @@
-package pay.tessaly.money.pending;
+package pay.tessaly.money.checkout;
 
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.checkout.Checkout;
-import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.Splitting;
+import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -51,7 +50,14 @@ public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements
     }
 
     private boolean awaitsSale(Funds released) {
-        return shard.find(released.checkout()) instanceof Checkout checkout && released.awaitsEventOfSale(checkout);
+        return shard.find(released.checkout()) instanceof Checkout checkout
+                && awaitsEventOfSale(checkout, released.seller());
+    }
+
+    /** The ledger has a sale before its checkout's shard hears so, and only then does the sale have an event. */
+    public static boolean awaitsEventOfSale(Checkout checkout, String seller) {
+        int leg = checkout.order().legOf(seller);
+        return leg >= 0 && checkout.isSold(leg) && !checkout.hasEnded(leg);
     }
 
     @Override
