@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.console.SandboxRoutes;
-import pay.tessaly.cli.local.ArchiveEnabling;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Founding;
 import pay.tessaly.cli.local.LocalCluster;
@@ -74,8 +73,7 @@ final class UpCommand implements Callable<Integer> {
             OnInterrupt.close(cluster);
             System.out.println("Starting the simulated gateway and "
                     + Shard.inWords(state.ports().nodes()) + " nodes...");
-            cluster.start();
-            ArchiveEnabling.inFolderOf(cluster);
+            cluster.start(true);
             controls.serve(new Sandbox(cluster, state.secrets().gatewayKey()));
             printWelcome(cluster, state.secrets().adminKey());
             reportCrashes(cluster);

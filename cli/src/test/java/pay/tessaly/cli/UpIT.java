@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.Folders;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Proc;
 import pay.tessaly.cli.local.Secrets;
@@ -64,6 +65,19 @@ class UpIT {
             try (Tpay second = Tpay.start(folder, "up")) {
                 assertThat(second.expectExit(1)).contains("running already");
             }
+        }
+    }
+
+    @Test
+    void makesADeletedArchiveAnew() throws Exception {
+        try (Tpay up = Tpay.up(folder)) {
+            up.await("(is serving)");
+        }
+        Folders.delete(folder.resolve("tpay-data/archive"));
+
+        try (Tpay up = Tpay.start(folder, "up")) {
+            up.await("(is serving)");
+            assertThat(Tpay.start(folder, "archive", "status").expectExit(0)).contains("../archive is on");
         }
     }
 

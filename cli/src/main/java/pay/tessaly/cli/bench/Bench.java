@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.cli.local.ArchiveEnabling;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.cli.local.Founding.Shape;
@@ -99,10 +98,7 @@ record Bench(
                 if (conditions.topology().needsRelays()) {
                     conditions.topology().delay(cluster.relays(), shape.nodes());
                 }
-                replicas = cluster.start().replicas();
-                if (archive) {
-                    ArchiveEnabling.inFolderOf(cluster);
-                }
+                replicas = cluster.start(archive).replicas();
                 if (conditions.topology().leadersNearClients()) {
                     conditions.topology().gatherLeaders(cluster);
                 }

@@ -33,18 +33,17 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
     }
 
     /** For the nodes of {@code up}, {@code demo} and {@code bench}. An archive that was deleted is made anew. */
-    public static void inFolderOf(LocalCluster local) throws IOException, InterruptedException {
-        Founding founding = new Founding(Duration.ofMinutes(3), () -> {}, System.out::println);
-        ArchiveEnabling enabling = during(founding, local.admin(local.nodes().getFirst()), System.out::println);
+    void keepIn(Path folder) throws InterruptedException {
         boolean isEmpty;
-        try (Stream<Path> content =
-                Files.list(Files.createDirectories(local.folder().resolve(LOCAL_FOLDER)))) {
+        try (Stream<Path> content = Files.list(Files.createDirectories(folder.resolve(LOCAL_FOLDER)))) {
             isEmpty = content.findAny().isEmpty();
+        } catch (IOException e) {
+            throw new CommandFailure("can't use " + folder.resolve(LOCAL_FOLDER) + " for the archive: " + e, e);
         }
         String url = "../" + LOCAL_FOLDER;
-        ArchiveReport report = enabling.report();
+        ArchiveReport report = report();
         if (report.isOff() || (isEmpty && report.json().path("url").asString().equals(url))) {
-            enabling.enable(url, !report.isOff());
+            enable(url, !report.isOff());
         }
     }
 

@@ -119,9 +119,19 @@ public final class LocalCluster implements Closeable {
 
     /** Starts every process, founds the cluster unless its data exists, and returns once every node is ready. */
     public Survival start() throws InterruptedException {
+        return start(false);
+    }
+
+    /** @param archives whether it keeps an archive in its folder */
+    public Survival start(boolean archives) throws InterruptedException {
         processes().forEach(Child::start);
         Founding founding = new Founding(START_TIMEOUT, this::requireNoCrash, System.out::println);
         Survival survival = founding.init(admin(nodes.getFirst()), spec.shape()).survival();
+        if (archives) {
+            // First, since no shard starts while an archive that is on is missing.
+            ArchiveEnabling.during(founding, admin(nodes.getFirst()), System.out::println)
+                    .keepIn(spec.folder());
+        }
         for (LocalNode node : nodes) {
             founding.awaitReady(admin(node));
         }
