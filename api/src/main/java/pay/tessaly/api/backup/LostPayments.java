@@ -13,6 +13,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -43,10 +44,16 @@ import pay.tessaly.money.saga.Verdict;
  */
 final class LostPayments {
     private static final int PAGE = 500;
+    private static final long TERMS_POLL_MS = 100;
+
+    /** A refund whose terms take longer is left to the next call. */
+    private static final long TERMS_PATIENCE_MS = 2000;
 
     private final Exchange exchange;
     private final AllShards shards;
     private final References references;
+    private final Loop loop;
+    private final long awaitsTermsUntilMs;
 
     private final SortedMap<String, String> overstated = new TreeMap<>();
 
@@ -60,6 +67,8 @@ final class LostPayments {
         this.exchange = exchange;
         shards = new AllShards(exchange);
         references = new References(exchange.placement().clusterName());
+        loop = exchange.reactor().loop();
+        awaitsTermsUntilMs = loop.nowMs() + TERMS_PATIENCE_MS;
     }
 
     static void book(Exchange exchange, Consumer<LostPayments> then) {
@@ -73,7 +82,10 @@ final class LostPayments {
                 shards.checked(new Instruction.OfRecovery(new RecoveryQuery.ListLosses(number, PAGE))),
                 answer -> {
                     List<Break> page = answer.list(Break::read);
-                    readTerms(page, answer);
+                    if (!readTerms(page, answer) && loop.nowMs() < awaitsTermsUntilMs) {
+                        loop.schedule(TERMS_POLL_MS, () -> exchange.run(() -> bookAfter(number, shard, done)));
+                        return;
+                    }
                     Fanout.forEach(
                             page,
                             this::book,
@@ -83,14 +95,17 @@ final class LostPayments {
                 });
     }
 
-    /** A leader of release 0.4 gives none. */
-    private void readTerms(List<Break> page, Decoder answer) {
+    /** Returns false if some are still being looked up. A leader of release 0.4 gives none. */
+    private boolean readTerms(List<Break> page, Decoder answer) {
+        boolean areKnown = true;
         int count = answer.remaining() > 0 ? answer.count() : 0;
         for (Break found : page.subList(0, count)) {
             boolean isKnown = answer.flag();
             String text = answer.text();
             terms.put(found.id(), isKnown ? Optional.of(text) : Optional.empty());
+            areKnown &= isKnown;
         }
+        return areKnown;
     }
 
     void requirePosted() {
