@@ -37,6 +37,7 @@ A first model let a copy end while its last write was still in the queue, and ov
 
 **The 0.3 s was one seed's luck.** An unrelated change gave that seed other random numbers, and 2.3 s. Over twelve seeds, a node that has its folder stops payments for 0.3 to 4.0 s on 0.4.0, and for over 2 s in four of them.
 The build of that day took 0.4 to 3.4 s, and over 2 s in two. So on such a disk a plain restart has the bug too.
+Over 63 seeds, 0.4.0 is over 2 s in 17 and 0.5 in 18. Their medians are 1.1 and 1.4 s, which a rank test can't tell apart (p = 0.27).
 
 **Test.** `SharedDiskTest.aNodeThatIsRebuiltStopsNoPayments` and `noRestartStopsPayments` are expected to fail. Each has 21 seeds, and the median restart must stay under 2 s.
 

@@ -18,6 +18,8 @@ async function roll(stage) {
   const { rig, dice, step } = stage;
   const [first = "", ...others] = rig.names();
   const crashed = dice.pick(others);
+  // Both builds take every kind of order, so the mixed cluster gets them all.
+  stage.traffic.optsIn = true;
   /** @param {string} name @param {string} [build] */
   const restart = async (name, build) => {
     await rig.kill(name, name === crashed ? "SIGKILL" : "SIGTERM");
