@@ -51,12 +51,13 @@ public final class ShardStates {
     }
 
     private static ShardState ofLedger(Shard shard, ShardHistory history, int ledgerShards) {
-        var ledger = ReconciledSagas.ofLedger(shard.id(), history, Balances.IN_MEMORY / ledgerShards);
+        Effects effects = new Effects();
+        var ledger = ReconciledSagas.ofLedger(shard.id(), history, Balances.IN_MEMORY / ledgerShards, effects);
         List<Part> parts = List.of(
                 ledger.sagas(),
                 ledger.sagas().pending().untold(),
                 new ReconciliationPart(ledger.reconciliation()),
                 new DeliveryPositions());
-        return new ShardState(parts, Ownership.WHOLE, new Effects());
+        return new ShardState(parts, Ownership.WHOLE, effects);
     }
 }

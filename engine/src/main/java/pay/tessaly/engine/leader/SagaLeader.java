@@ -188,6 +188,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
             case Effect.CallSettled(OperationRef ref) -> settled(ref);
             case Effect.CallOutdated(OperationRef ref) -> outdated(ref);
             case Effect.SagaChanged(Saga saga) -> changed(saga);
+            case Effect.SagaRestated(String key) -> watches.restated(key);
             case Effect.EntriesQueued() -> queued();
         }
     }

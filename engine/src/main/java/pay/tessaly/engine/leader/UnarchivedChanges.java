@@ -30,9 +30,7 @@ final class UnarchivedChanges {
 
     /** While the change is applied. */
     void add(Saga saga) {
-        while (!entries.isEmpty() && gate.hasPassed(entries.getLong(entries.firstKey()))) {
-            entries.removeFirstLong();
-        }
+        forgetArchived();
         boolean wasPosting = !posting.isEmpty() && posting.remove(saga.key());
         if (gate.hasPassed(gate.applied()) || (wasPosting && isAt(saga, Checkout.Phase.COMPLETED))) {
             return;
@@ -40,6 +38,20 @@ final class UnarchivedChanges {
         entries.putAndMoveToLast(saga.key(), gate.applied());
         if (isAt(saga, Checkout.Phase.POSTING)) {
             posting.add(saga.key());
+        }
+    }
+
+    /** Like {@link #add}, for a saga that had ended. */
+    void addRestated(String key) {
+        forgetArchived();
+        if (!gate.hasPassed(gate.applied())) {
+            entries.putAndMoveToLast(key, gate.applied());
+        }
+    }
+
+    private void forgetArchived() {
+        while (!entries.isEmpty() && gate.hasPassed(entries.getLong(entries.firstKey()))) {
+            entries.removeFirstLong();
         }
     }
 

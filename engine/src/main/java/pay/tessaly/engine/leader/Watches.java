@@ -72,6 +72,10 @@ final class Watches {
         }
     }
 
+    void restated(String key) {
+        unarchived.addRestated(key);
+    }
+
     void expire() {
         long nowMs = loop.nowMs();
         byKey.values().removeIf(watches -> release(watches, watch -> nowMs >= watch.deadlineMs));

@@ -200,6 +200,7 @@ record Refunds(
             if (checkout.isFinal()) {
                 // Its first final record stays the only one that tells of its end, or that reconciliation books.
                 history.append(Stored.RESTATED, id, checkout);
+                context.effects().restated(id);
             } else {
                 checkouts.changed(checkout, context.effects());
             }

@@ -11,12 +11,18 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
 
 /** A ledger shard's records. Its late facts are returned payouts. */
-public record PayoutBooks(Ledger shard) implements Books {
+public record PayoutBooks(Ledger shard, Effects effects) implements Books {
+    /** For a shard with no leader. */
+    public PayoutBooks(Ledger shard) {
+        this(shard, Effects.NONE);
+    }
+
     @Override
     public void post(Entry entry, long nowMs) {
         shard.journal().post(entry, nowMs);
@@ -92,6 +98,7 @@ public record PayoutBooks(Ledger shard) implements Books {
             return fact.amount();
         }
         shard.markReturned(key, amount, nowMs);
+        effects.restated(key);
         post(
                 new Entry(
                                 EntryKind.PAYOUT_RETURNED,

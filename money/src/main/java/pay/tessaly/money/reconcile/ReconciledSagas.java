@@ -41,11 +41,16 @@ public final class ReconciledSagas<S> {
     }
 
     public static ReconciledSagas<Ledger> ofLedger(int shard, ShardHistory history, int accountsInMemory) {
+        return ofLedger(shard, history, accountsInMemory, Effects.NONE);
+    }
+
+    public static ReconciledSagas<Ledger> ofLedger(
+            int shard, ShardHistory history, int accountsInMemory, Effects effects) {
         return new ReconciledSagas<>(
                 shard,
                 history,
                 reconciliation -> new Ledger(history, accountsInMemory, reconciliation),
-                PayoutBooks::new);
+                sagas -> new PayoutBooks(sagas, effects));
     }
 
     public S sagas() {

@@ -23,6 +23,9 @@ public sealed interface Effect {
 
     record SagaChanged(Saga saga) implements OnSagas {}
 
+    /** A saga that had ended reads differently, as after a refund or a late fact. */
+    record SagaRestated(String key) implements OnSagas {}
+
     /** The outbox has new entries. */
     record EntriesQueued() implements OnSagas {}
 }

@@ -43,6 +43,10 @@ public final class Effects {
         add(new Effect.SagaChanged(saga));
     }
 
+    public void restated(String key) {
+        add(new Effect.SagaRestated(key));
+    }
+
     public void queued() {
         if (collected.peekLast() != QUEUED) {
             add(QUEUED);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
@@ -167,6 +170,37 @@ class TakeOverTest {
         assertThat(rival.tryToPromote().text("code")).isEqualTo("superseded");
         loseAllAndRestore();
         assertThat(shop.payable("a")).isEqualTo(2000);
+    }
+
+    /** The store takes 1.5 s for each write, so these reads fall between a commit and its upload. */
+    @ParameterizedTest
+    @CsvSource({"/v1/checkouts/c, REFUND", "/v1/sellers/b/payouts/p, PAYOUT"})
+    void aChangeToAPaymentThatHadEndedIsShownOnlyOnceItIsStored(String path, OperationType change) {
+        shop.sell("c", "a", "b");
+        shop.payOut("b", "p", 5);
+        JsonNode before = world.client().get(path);
+        world.store().delay(1500, 1500);
+        if (change == OperationType.REFUND) {
+            world.client().call("PUT", path + "/refunds/r", "{\"seller\": \"a\", \"amount\": 5}", _ -> {});
+        } else {
+            String payout = shop.made(change).getFirst().id();
+            world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + payout + "\"}");
+        }
+        JsonNode shown = before;
+        for (int reads = 0; shown.equals(before) && reads < 2000; reads++) {
+            world.time().passMs(10);
+            shown = world.client().get(path);
+        }
+        assertThat(shown).isNotEqualTo(before);
+        Set<String> stored = Set.copyOf(world.store().objects().keySet());
+        world.machines().forEach(Machine::destroy);
+        world.time().passMs(2000);
+        world.store().objects().keySet().retainAll(stored);
+        world.store().delay(1, 5);
+        world.gateway().intercept(_ -> Shop.DOWN);
+        operator.start(operator.takeOver(() -> {}), 3);
+
+        assertThat(world.client().get(path)).isEqualTo(shown);
     }
 
     private void loseAllAndRestore() {
