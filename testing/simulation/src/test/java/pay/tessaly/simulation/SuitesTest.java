@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -14,17 +17,28 @@ import pay.tessaly.simulation.suite.Suite;
 import pay.tessaly.simulation.suite.Suites;
 
 class SuitesTest {
-    static Stream<Arguments> suites() {
-        return Suites.ALL.stream().map(listed -> Arguments.of(listed.suite().name(), listed.quickSeeds()));
+    @AutoClose
+    private static final ExecutorService CORES =
+            Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+
+    /** Starts every run at once, since many suites have fewer seeds than the machine has cores. */
+    static List<Arguments> suites() {
+        return Suites.ALL.stream()
+                .map(listed -> Arguments.argumentSet(
+                        listed.suite().name(),
+                        LongStream.rangeClosed(1, listed.quickSeeds())
+                                .mapToObj(seed -> CompletableFuture.supplyAsync(
+                                        () -> listed.suite().run(seed, null), CORES))
+                                .toList()))
+                .map(Arguments.class::cast)
+                .toList();
     }
 
-    @ParameterizedTest(name = "{0}: {1} seeds")
+    @ParameterizedTest(name = "{argumentSetName}")
     @MethodSource("suites")
-    void keepsEveryPromise(String name, int seeds) {
-        Suite suite = Suites.named(name);
-        List<String> failures = LongStream.rangeClosed(1, seeds)
-                .parallel()
-                .mapToObj(seed -> suite.run(seed, null))
+    void keepsEveryPromise(List<CompletableFuture<Suite.Result>> runs) {
+        List<String> failures = runs.stream()
+                .map(CompletableFuture::join)
                 .filter(result -> result.violation() != null)
                 .map(Suite.Result::describeFailure)
                 .toList();
