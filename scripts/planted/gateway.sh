@@ -22,7 +22,7 @@ plant ack-before-fsync faults store/ShardLog 'held.isEmpty() && wal.isDurable(wr
   'return wal.isDurable(walPosition);' 'return true;' 'return wal.isDurable(standingUpTo);' 'return true;'
 plant history-not-synced faults store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader replica/ProposalBatcher 'reads.add(new Read(query, gate.forRead(reply)));' 'leaderRole.read(query, reply);'
-plant replay-forgotten-key faults gateway/CallSafety 'case LookingUp _, GivenUp _ -> false' 'case LookingUp _ -> true; case GivenUp _ -> false' \
+plant replay-forgotten-key broken-bounds gateway/CallSafety 'case LookingUp _, GivenUp _ -> false' 'case LookingUp _ -> true; case GivenUp _ -> false' \
   'nowMs < untilMs' true
 plant never-give-up rejections gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
 plant give-up-unproved rejections gateway/CallSafety 'use.lastSentMs() + profile.inFlightMs() + lagMs()' 'use.lastSentMs()'
