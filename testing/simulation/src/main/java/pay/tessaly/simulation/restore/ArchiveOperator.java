@@ -21,12 +21,15 @@ public final class ArchiveOperator implements Foreground {
     /** Its name towards the store. */
     public static final String NAME = "the operator";
 
+    private static final long PATIENCE_MS = 120_000;
+
     /** The result of {@code tpay restore}. */
     public record Restored(long clusterId, ArchiveRestore.Copy copy) {}
 
     private final World world;
     private final Timeline time;
     private final Disk work;
+    private long startedMs;
 
     public ArchiveOperator(World world) {
         this.world = world;
@@ -54,6 +57,7 @@ public final class ArchiveOperator implements Foreground {
     }
 
     private ArchiveRestore open() {
+        startedMs = time.nowMs();
         return new ArchiveRestore(world.store().open(NAME, Runnable::run), MemoryStore.URL, null, this);
     }
 
@@ -94,6 +98,7 @@ public final class ArchiveOperator implements Foreground {
 
     @Override
     public void await(CompletableFuture<?> call, long limitMs) {
+        Violation.unless(time.nowMs() - startedMs < PATIENCE_MS, "a restore has taken two minutes, and isn't done");
         time.passUntil(call::isDone, limitMs);
     }
 

@@ -79,7 +79,7 @@ public final class TotalLoss implements Scenario {
     public void strike(Runnable onLastStandby) {
         for (int losses = time.chance(0.3) ? 2 : 1; losses > 0; losses--) {
             store.delay(1, time.any(List.of(2, 5, 50, 400)));
-            store.fail(time.any(List.of(0.0, 0.0, 0.01, 0.05)));
+            store.fail(time.any(List.of(0.0, 0.0, 0.01, 0.1)));
             Faults faults = time.chance(0.6) ? new Faults(world) : null;
             work();
             Runnable reconnect = cutSomeOffFromTheStore();
