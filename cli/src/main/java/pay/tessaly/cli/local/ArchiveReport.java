@@ -32,7 +32,11 @@ public record ArchiveReport(JsonNode json) {
             case "off" -> "There is no archive, so a restore loses all that came after the last backup.";
             case "on" ->
                 archive + " is on, and " + json.path("lag_ms").asLong() + " ms behind."
-                        + (hasProblems() ? " Payments wait for it." : "");
+                        + (hasProblems() ? " Payments wait for it wherever a node that can't use it leads." : "")
+                        + (isOn()
+                                ? ""
+                                : " " + json.path("shards_left").size()
+                                        + " shards have yet to report that they are stored.");
             default -> archive + " is being turned on, and protects nothing yet. " + stillAwaited();
         };
     }
