@@ -10,7 +10,8 @@ plant poll-without-end pending-payouts gateway/PollSchedule 'pendingAnswers <= P
 plant no-fsync faults store/Segments 'file.sync();' ''
 plant no-fence faults gateway/InFlightCall '!dispatcher.leader().holdsLease()' false
 plant new-key-on-retry faults gateway/HttpGateway 'References.key(' '++sent + References.key(' \
-  'private final References references;' 'private final References references; private int sent;'
+  'private final References references;' 'private final References references; private int sent;' \
+  'private static String keyOf(' 'private String keyOf('
 plant no-outbox-dedup faults ledger/Ledger 'number == mark + 1' true
 plant no-restart-rule faults replica/RestartRule 'private @Nullable LogPosition floor;' 'private LogPosition floor = LogPosition.EMPTY;'
 
