@@ -14,4 +14,4 @@
 
 **Tried.** A pause of a second between the backup's tries left 4 and 1 such seeds. Nothing was changed in the product.
 
-**Test.** `SlowCommitsTest.andNearlyAlways` and `aBackupAlwaysBeginsWithinAFewTries` keep the old limits over 31 seeds, and are expected to fail. Beside them, every seed must complete its sale and have a lease for half the time, and most must begin a backup.
+**Test.** `SlowCommitsTest.andNearlyAlways` and `aBackupAlwaysBeginsWithinAFewTries` keep the old limits over 31 seeds, and are expected to fail. Beside them, every seed must complete its sale and have a lease for 60% of the time, and 24 must begin a backup. Those floors are lower than the old limits, and only guard against its getting worse.

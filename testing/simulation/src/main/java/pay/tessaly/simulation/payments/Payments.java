@@ -2,6 +2,7 @@ package pay.tessaly.simulation.payments;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -51,6 +52,7 @@ public final class Payments implements Scenario {
     private List<JsonNode> journal = List.of();
     private List<JsonNode> followedJournal = List.of();
     private BiPredicate<OperationRecord, List<OperationRecord>> excused = (_, _) -> false;
+    private Map<String, Long> missingAtUs = Map.of();
     private boolean lookedForStragglers;
 
     public Payments(World world, long meanGapMs) {
@@ -76,6 +78,12 @@ public final class Payments implements Scenario {
     /** @param operations picks, from all of the gateway's, those that the checks leave out */
     public Payments excusing(BiPredicate<OperationRecord, List<OperationRecord>> operations) {
         excused = operations;
+        return this;
+    }
+
+    /** No client may have seen any of these orders before its time, even if a repeat has made it again since. */
+    public Payments lacking(Map<String, Long> ordersAtUs) {
+        missingAtUs = ordersAtUs;
         return this;
     }
 
@@ -141,6 +149,14 @@ public final class Payments implements Scenario {
                         .toList(),
                 failedLate);
         CHECKS.forEach(check -> check.accept(evidence));
+        for (Resource resource : evidence.resources()) {
+            long lackedUs = missingAtUs.getOrDefault(resource.wish().id(), 0L);
+            Violation.unless(
+                    resource.wish().kind() != Resource.Kind.CHECKOUT
+                            || resource.sightings().stream().allMatch(seen -> seen.receivedUs() >= lackedUs),
+                    "the restore lost %s, which a client had seen",
+                    resource.wish());
+        }
         evidence.resources()
                 .forEach(resource -> time.count(
                         resource.wish().kind() + " "

@@ -42,7 +42,7 @@ public final class TotalLoss implements Scenario {
     private final Map<Machine, Long> sealedAtMs = new HashMap<>();
     private final List<Machine> replaced = new ArrayList<>();
     private final Set<String> authorized = new TreeSet<>();
-    private final Set<String> unanswered = new TreeSet<>();
+    private final Map<String, Long> missingAtUs = new HashMap<>();
     private boolean isStandby;
 
     /** The archive must be on. */
@@ -165,7 +165,7 @@ public final class TotalLoss implements Scenario {
             world.client().insist("GET", "/v1/checkouts/" + id, "", reply -> {
                 left[0]--;
                 if (reply.status() == 404) {
-                    unanswered.add(id);
+                    missingAtUs.put(id, reply.sentUs());
                 }
             });
         }
@@ -180,10 +180,15 @@ public final class TotalLoss implements Scenario {
      */
     public boolean isHoldOfUnansweredOrder(OperationRecord operation, List<OperationRecord> all) {
         boolean is = operation.type() == OperationType.AUTHORIZATION
-                && unanswered.contains(operation.checkout())
+                && missingAtUs.containsKey(operation.checkout())
                 && all.stream().noneMatch(other -> operation.id().equals(other.parent()));
         time.count("holds of unanswered orders", is ? 1 : 0);
         return is;
+    }
+
+    /** The orders that the restored cluster lacked, and when it was asked for each. */
+    public Map<String, Long> missingAtUs() {
+        return missingAtUs;
     }
 
     /** A machine that had yet to join knows of no archive. */

@@ -75,6 +75,8 @@ final class TakeOverSuites {
     }
 
     private static List<Scenario> payments(World world, TotalLoss loss) {
-        return List.of(new Payments(world, world.time().between(20, 300)).excusing(loss::isHoldOfUnansweredOrder));
+        return List.of(new Payments(world, world.time().between(20, 300))
+                .excusing(loss::isHoldOfUnansweredOrder)
+                .lacking(loss.missingAtUs()));
     }
 }
