@@ -15,3 +15,6 @@
 **A jump that lasts for over 60 s** was believed in 0.4.0, and this file argued that no fix is possible from inside: a correction and a wrong jump look the same on every node's clock. The argument holds, but the cluster need not decide from inside.
 A step of over 5 minutes now needs the gateway's `Date` or an operator's word, and a cold start is checked against the node's last run. [The decision](../cluster-clock.md#a-witness-for-large-steps) has the options, and what is still assumed.
 The tests are `ClusterClockTest.aLongJumpOfMostClocksIsNeverSeen`, and the planted bugs `long-jump-followed` and `cold-start-believes-clocks`.
+
+**A minority that started alone** still believed any jump, if the gateway sent no `Date`. Its guess took a path of its own, which neither waited for the gateway nor asked for a witness of a long stop. Every time that a starting node
+takes from clocks now passes one method, `ClusterClock.startAt`. The tests are `aMinorityThatGuessesNeedsAWitnessForALongStopToo` and `nodesWhoseClocksAllDifferWaitForTheServiceBeforeTheyGuess`.

@@ -10,7 +10,7 @@ plant own-clock-believed node-health health/ClusterClock 'agree(own, agreed) ? o
 plant silent-clocks-ignored wrong-clocks health/ClusterClock 'median(clocks)) <= members' 'median(clocks)) <= clocks.size()'
 plant short-jump-followed wrong-clocks health/ClusterClock '.sinceMs >= LASTING_MS' '.sinceMs >= 0'
 plant long-jump-followed wrong-clocks health/ClusterClock '(!isLarge(toOffsetMs) || witnesses.confirm(toOffsetMs))' true
-plant cold-start-believes-clocks wrong-clocks health/ClusterClock 'adopt(witnesses.atStart(agreed), own)' 'adopt(agreed, own)'
+plant cold-start-believes-clocks wrong-clocks health/ClusterClock 'take.accept(witnesses.atStart(agreed))' 'take.accept(agreed)'
 plant minority-guesses-soon wrong-clocks health/ClusterClock 'waitedMs >= patienceMs(poll)' 'waitedMs >= 1500'
 plant only-sample-polled wrong-clocks directory/ClockPoller '!clock.isInDoubt()' true
 plant laggards-ignored divided-decisions api/Exchange '!laggards.isEmpty()' false

@@ -58,7 +58,7 @@ public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int MAX_IMPORTS = 3;
     private static final String DISK_CHECK = "disk";
-    private static final long DISK_CHECK_MS = 500;
+    private static final long UPKEEP_MS = 500;
 
     private final Member self;
     private final Network network;
@@ -143,11 +143,9 @@ public final class Node {
         first.execute(lineage::start);
         first.execute(membership::start);
         slowness.start();
-        first.execute(() -> first.every(DISK_CHECK_MS, () -> {
+        first.execute(() -> first.every(UPKEEP_MS, () -> {
             checkDisk();
             archive.tick();
-        }));
-        first.execute(() -> first.every(DISK_CHECK_MS, () -> {
             if (clock.isConfirmed() && isFounded()) {
                 lastTime.saveIfDue(first.wallMs());
             }

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.health;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -200,15 +201,17 @@ public final class ClusterClock {
 
     private Step noteStep(long toOffsetMs) {
         Step last = step;
-        boolean isNew = last == null || !agree(toOffsetMs, last.toOffsetMs);
-        if (isNew) {
+        long sinceMs = system.nowMs();
+        if (last != null && agree(toOffsetMs, last.toOffsetMs)) {
+            sinceMs = last.sinceMs;
+        } else {
             LOG.warn(
                     "most nodes' clocks are {} s from the cluster's time; the cluster follows them if that lasts for {} s{}",
                     (toOffsetMs - offsetMs) / 1000,
                     LASTING_MS / 1000,
                     isLarge(toOffsetMs) ? ", and a gateway's Date or `tpay cluster confirm-time` agrees" : "");
         }
-        Step noted = new Step(last == null || isNew ? system.nowMs() : last.sinceMs, toOffsetMs);
+        Step noted = new Step(sinceMs, toOffsetMs);
         step = noted;
         return noted;
     }
@@ -224,17 +227,18 @@ public final class ClusterClock {
         if (!checked.isEmpty()) {
             adopt(median(checked), own);
         } else if (poll.silent == 0 && allAgree(clocks, own)) {
-            startAt(own, own, waitedMs);
+            startAt(own, waitedMs, time -> adopt(time, own));
         } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
-            startAt(most.getAsLong(), own, waitedMs);
+            startAt(most.getAsLong(), waitedMs, time -> adopt(time, own));
         } else if (poll.isComplete() || waitedMs >= patienceMs(poll)) {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
-            guess(witnesses.atStart(poll.isComplete() ? median(clocks) : clocks.getFirst()));
+            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), waitedMs, this::guess);
         }
         inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
     }
 
-    private void startAt(long agreed, long own, long waitedMs) {
+    /** Every time that a starting node takes from clocks, and not from a running peer, passes the witnesses here. */
+    private void startAt(long agreed, long waitedMs, LongConsumer take) {
         if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
             return;
         }
@@ -244,9 +248,11 @@ public final class ClusterClock {
             offsetMs = lastRun.getAsLong();
             trust = Trust.GUESSED;
         } else {
-            adopt(witnesses.atStart(agreed), own);
+            take.accept(witnesses.atStart(agreed));
         }
-        if (!agree(agreed, offsetMs)) {
+        if (agree(agreed, offsetMs)) {
+            step = null;
+        } else {
             noteStep(agreed);
         }
     }
@@ -260,7 +266,11 @@ public final class ClusterClock {
         if (trust == Trust.NONE) {
             LOG.warn("no majority of the nodes agrees on the time of day, so this node guesses until one does");
         }
-        offsetMs = trust == Trust.NONE || offsetMs - guessMs > TOLERANCE_MS ? guessMs : offsetMs;
+        if (trust == Trust.NONE
+                || offsetMs - guessMs > TOLERANCE_MS
+                || (isLarge(guessMs) && witnesses.confirm(guessMs))) {
+            offsetMs = guessMs;
+        }
         trust = Trust.GUESSED;
     }
 
@@ -320,10 +330,10 @@ public final class ClusterClock {
         @Override
         public long mostMsSince(long thenWallMs) {
             Step seen = step;
-            boolean isBefore = seen != null && thenWallMs <= seen.sinceMs + offsetMs + 2 * TOLERANCE_MS;
-            return loop.nowMs()
-                    + (seen != null && isBefore ? Math.max(offsetMs, seen.toOffsetMs) : offsetMs)
-                    - thenWallMs;
+            long mostOffsetMs = seen != null && thenWallMs <= seen.sinceMs + offsetMs + 2 * TOLERANCE_MS
+                    ? Math.max(offsetMs, seen.toOffsetMs)
+                    : offsetMs;
+            return loop.nowMs() + mostOffsetMs - thenWallMs;
         }
 
         @Override

@@ -157,6 +157,31 @@ class ClusterClockTest {
         assertThat(clock.isConfirmed()).isTrue();
     }
 
+    @Test
+    void aMinorityThatGuessesNeedsAWitnessForALongStopToo() {
+        long lastRunMs = system.nowMs();
+        startAfterARun(MONTH_MS);
+        clock.witnesses().hearService(OptionalLong.empty());
+        errorAfter(4, starting(MONTH_MS));
+        system.pass(ClusterClock.MAX_UNDECIDED_MS);
+        assertThat(errorAfter(4, starting(MONTH_MS))).isZero();
+        assertThat(clock.isChecked()).isTrue();
+        assertThat(clock.on(system).mostMsSince(lastRunMs)).isGreaterThan(MONTH_MS);
+
+        clock.witnesses().hearOperator(system.nowMs() + MONTH_MS);
+        assertThat(errorAfter(4, starting(MONTH_MS))).isEqualTo(MONTH_MS);
+        assertThat(clock.isConfirmed()).isFalse();
+    }
+
+    @Test
+    void nodesWhoseClocksAllDifferWaitForTheServiceBeforeTheyGuess() {
+        startAfterARun(2 * DAY_MS);
+        errorAfter(2, starting(3 * DAY_MS), starting(4 * DAY_MS));
+        assertThat(clock.isChecked()).isFalse();
+        clock.witnesses().hearService(OptionalLong.of(system.nowMs()));
+        assertThat(errorAfter(2, starting(3 * DAY_MS), starting(4 * DAY_MS))).isZero();
+    }
+
     private void startAfterARun(long laterMs) {
         system.setWallErrorMs(laterMs);
         clock = new ClusterClock(system, health, new TimeWitnesses(system, OptionalLong.of(system.nowMs())));

@@ -14,7 +14,7 @@ public final class GatewayTime {
     private static final long TICK_MS = 250;
     private static final long RUNNING_PAUSE_MS = 10_000;
 
-    /** A new client's first request is often lost, while it finds out which HTTP the gateway speaks. */
+    /** A starting node serves nobody while it waits for a witness, so it soon asks again. */
     private static final long STARTING_PAUSE_MS = 500;
 
     private static final long NO_DATE = -1;
