@@ -4,7 +4,7 @@
 # Decisions, the time of day and node health.
 plant key-without-lease decisions api/Exchange 'reactor.view().settings().isValid(startedMs)' true
 plant revoked-too-soon decisions api/Exchange SettingsLease.EXPIRED_EVERYWHERE_MS 0
-plant no-gossip-walk decisions directory/Membership 'ping(peers.walk(++stepsWalked));' ''
+plant no-gossip-walk decisions-through-spare directory/Membership 'ping(peers.walk(++stepsWalked));' ''
 plant keys-need-directory decisions directory/LeaseRenewal 'if (!isRecent(askedMs)) {' 'if (true) {'
 plant own-clock-believed node-health health/ClusterClock 'agree(own, agreed) ? own : agreed' own
 plant silent-clocks-ignored wrong-clocks health/ClusterClock 'median(clocks)) <= members' 'median(clocks)) <= clocks.size()'

@@ -47,7 +47,7 @@ public final class SearchDuty implements Duty {
     /** While commits are slow it takes one step a tick. */
     @Override
     public void tick() {
-        if (!shard.level().atLeast(PartTag.SEARCH.since()) || isStepDue || leader.isDiskNearlyFull()) {
+        if (isStepDue || leader.isDiskNearlyFull()) {
             return;
         }
         if (indexer.step() && leader.backlogMs() < YIELD_AT_BACKLOG_MS) {

@@ -1,6 +1,7 @@
 package pay.tessaly.simulation.scale;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -30,7 +31,9 @@ public final class Decisions implements Scenario {
         FROZEN,
         DISK_STALLED,
         /** One node keeps a single link, to any other. */
-        ONE_LINK
+        ONE_LINK,
+        /** That link leads to a member without replicas, which only the walk through all members is sure to ask. */
+        ONE_LINK_TO_SPARE
     }
 
     private final World world;
@@ -46,7 +49,20 @@ public final class Decisions implements Scenario {
                 .withFaultyMs(1000);
     }
 
+    /** Half of these members are in neither a node's sample nor its audience, and half have no replica. */
+    public static Shape shapeWithSpares(Timeline time) {
+        return shape(time).withNodes(21, 3).withShards(1, 1);
+    }
+
+    public static Decisions throughSpare(World world) {
+        return new Decisions(world, List.of(Absence.ONE_LINK_TO_SPARE));
+    }
+
     public Decisions(World world) {
+        this(world, List.copyOf(EnumSet.range(Absence.KILLED, Absence.ONE_LINK)));
+    }
+
+    private Decisions(World world, List<Absence> absences) {
         this.world = world;
         time = world.time();
         leaked = createKey("leaked");
@@ -54,8 +70,9 @@ public final class Decisions implements Scenario {
         time.repeat(10, world::isFaulty, this::tryLeakedKey);
         time.passMs(time.between(100, 3000));
 
-        Absence absence = time.any(List.of(Absence.values()));
-        Set<Machine> away = absence == Absence.ONE_LINK || time.chance(0.3) ? Set.of(world.anyMachine()) : anyZone();
+        Absence absence = time.any(absences);
+        boolean keepsLink = absence == Absence.ONE_LINK || absence == Absence.ONE_LINK_TO_SPARE;
+        Set<Machine> away = keepsLink || time.chance(0.3) ? Set.of(world.anyMachine()) : anyZone();
         time.trace(() -> "FAULT " + absence + " at " + sorted(away));
         time.count("absence: " + absence, 1);
         List<Runnable> cures = sorted(away).stream()
@@ -66,7 +83,7 @@ public final class Decisions implements Scenario {
         Violation.unless(reply.isSuccess(), "the key wasn't revoked: %s", reply);
         revokedUs = time.nowUs();
 
-        boolean stillHears = absence == Absence.ONE_LINK || absence == Absence.DISK_STALLED;
+        boolean stillHears = keepsLink || absence == Absence.DISK_STALLED;
         await(machine -> (away.contains(machine) && !stillHears) || knows(machine), 15_000, "hear of the revocation");
         time.passMs(time.between(10, 8000));
         cures.forEach(Runnable::run);
@@ -127,7 +144,16 @@ public final class Decisions implements Scenario {
                 others.remove(time.any(others));
                 yield cut(machine, others);
             }
+            case ONE_LINK_TO_SPARE -> {
+                others.remove(
+                        time.any(others.stream().filter(Decisions::isSpare).toList()));
+                yield cut(machine, others);
+            }
         };
+    }
+
+    private static boolean isSpare(Machine machine) {
+        return machine.node().view().replicas().isEmpty();
     }
 
     private Runnable cut(Machine machine, List<Machine> others) {

@@ -74,6 +74,12 @@ public final class ScaleSuites {
                 new Listed(new Suite("decisions", Decisions::shape, world -> List.of(new Decisions(world))), 40),
                 new Listed(
                         new Suite(
+                                "decisions-through-spare",
+                                Decisions::shapeWithSpares,
+                                world -> List.of(Decisions.throughSpare(world))),
+                        5),
+                new Listed(
+                        new Suite(
                                 "divided-decisions",
                                 DividedDecisions::shape,
                                 world -> List.of(new DividedDecisions(world))),
