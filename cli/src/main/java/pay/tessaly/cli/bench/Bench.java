@@ -3,6 +3,7 @@ package pay.tessaly.cli.bench;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
@@ -43,8 +44,15 @@ record Bench(
         private final Costs costs;
         private final PathCosts path;
         private final List<FaultPlayer.Event> events;
+        private final List<Instrument.Reading> readings;
 
-        private Result(Report report, Costs costs, PathCosts path, List<FaultPlayer.Event> events) {
+        private Result(
+                Report report,
+                Costs costs,
+                PathCosts path,
+                List<FaultPlayer.Event> events,
+                List<Instrument.Reading> readings) {
+            this.readings = readings;
             this.report = report;
             this.costs = costs;
             this.path = path;
@@ -59,6 +67,7 @@ record Bench(
         public void print() {
             costs.print(System.out);
             path.print(System.out);
+            readings.forEach(reading -> reading.print(System.out));
             report.print(System.out);
         }
 
@@ -66,6 +75,7 @@ record Bench(
             ObjectNode json = report.toJson();
             json.setAll(JSON.<ObjectNode>valueToTree(costs));
             json.setAll(JSON.<ObjectNode>valueToTree(path));
+            readings.forEach(reading -> json.setAll(JSON.<ObjectNode>valueToTree(reading)));
             return json.set("node_events", JSON.valueToTree(events));
         }
     }
@@ -76,7 +86,7 @@ record Bench(
         }
     }
 
-    public Result run() throws IOException, InterruptedException {
+    Result run(List<Instrument> instruments) throws IOException, InterruptedException {
         Secrets secrets = Secrets.fresh();
         try (RunFolder folder = RunFolder.create(keep)) {
             LocalCluster cluster = new LocalCluster(
@@ -103,7 +113,11 @@ record Bench(
                     conditions.topology().gatherLeaders(cluster);
                 }
                 path.warmUp();
-                report = play(cluster, secrets, usage, path, faults);
+                report = play(cluster, secrets, usage, path, faults, instruments);
+            }
+            List<Instrument.Reading> readings = new ArrayList<>();
+            for (Instrument instrument : instruments) {
+                readings.add(instrument.read(report, usage));
             }
             return new Result(
                     report,
@@ -113,11 +127,18 @@ record Bench(
                             path.segmentsPerS(),
                             report,
                             conditions.topology().roundTrip()),
-                    faults.events());
+                    faults.events(),
+                    readings);
         }
     }
 
-    private Report play(LocalCluster cluster, Secrets secrets, UsageSampler usage, PathSampler path, FaultPlayer faults)
+    private Report play(
+            LocalCluster cluster,
+            Secrets secrets,
+            UsageSampler usage,
+            PathSampler path,
+            FaultPlayer faults,
+            List<Instrument> instruments)
             throws InterruptedException {
         LoadRun load = new LoadRun(
                 workload,
@@ -130,6 +151,7 @@ record Bench(
             Report report = load.run(firstArrivalNanos -> {
                 RunClock clock = new RunClock(firstArrivalNanos);
                 usage.start(clock);
+                instruments.forEach(instrument -> instrument.start(cluster, load, clock));
                 path.start(clock, workload.headline());
                 faults.start(clock, fault -> load.noteFault(fault.atS(), fault.atS() + fault.forS()));
                 SlowNode slow = conditions.slow();

@@ -3,6 +3,8 @@ package pay.tessaly.cli.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
@@ -21,7 +23,8 @@ import picocli.CommandLine.Parameters;
         footer = {
             "",
             "Exits 0 only if the audit is clean and every limit holds.",
-            "TPAY_NODE_JAVA_OPTS gives JVM options to the nodes alone; {name} in it becomes each node's name."
+            "TPAY_NODE_JAVA_OPTS gives JVM options to the nodes alone; {name} in it becomes each node's name.",
+            "TPAY_NODE_LAUNCHER names another build's tpay, whose nodes are then measured with this build's tools."
         })
 public final class BenchCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The workload file.")
@@ -64,6 +67,19 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--gateway-http1", description = "The gateway speaks only HTTP/1.1. Not with --tls.")
     private boolean gatewayHttp1;
 
+    @Option(
+            names = "--ramp",
+            description =
+                    "Find the capacity: in place of the file's rates, warm up at a quarter of --base, and then rise to it.")
+    private boolean ramp;
+
+    @Option(
+            names = "--stages",
+            paramLabel = "OUT",
+            description =
+                    "Show the CPU for each stage of a checkout, and write the nodes' stacks to this file. Needs a JDK.")
+    private @Nullable Path stacks;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (tls && gatewayHttp1) {
@@ -71,6 +87,19 @@ public final class BenchCommand implements Callable<Integer> {
         }
         Workload workload =
                 seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
+        List<Instrument> instruments = new ArrayList<>();
+        if (ramp) {
+            Ramp rising = new Ramp(workload);
+            workload = rising.workload();
+            instruments.add(rising);
+        }
+        if (stacks != null) {
+            prepare("--stages", stacks);
+            instruments.add(new StageProfiler(workload, stacks));
+        }
+        if (!instruments.isEmpty() && !workload.nodeFaults().isEmpty()) {
+            throw CommandFailure.misuse("--ramp and --stages need a workload without node faults");
+        }
         Bench bench = new Bench(
                 workload,
                 base,
@@ -82,9 +111,9 @@ public final class BenchCommand implements Callable<Integer> {
                 new Conditions(
                         conditions.topology(nodes), conditions.slowNode(nodes, workload.durationS()), gatewayHttp1));
         if (json != null) {
-            prepare(json);
+            prepare("--json", json);
         }
-        Bench.Result result = bench.run();
+        Bench.Result result = bench.run(instruments);
         result.print();
         if (json != null) {
             Files.writeString(json, result.toJson().toPrettyString() + "\n");
@@ -93,14 +122,14 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     /** Fails before the run rather than after it, and leaves no older report to be taken for this run's. */
-    private void prepare(Path report) throws IOException {
+    private void prepare(String option, Path report) throws IOException {
         if (Files.exists(report) && Files.isSameFile(report, file)) {
-            throw CommandFailure.misuse("--json would overwrite the workload file");
+            throw CommandFailure.misuse(option + " would overwrite the workload file");
         }
         try {
             Files.writeString(report, "");
         } catch (IOException e) {
-            throw new CommandFailure("--json must name a writable file in a folder that exists, not " + report, e);
+            throw new CommandFailure(option + " must name a writable file in a folder that exists, not " + report, e);
         }
     }
 }

@@ -3,6 +3,7 @@ package pay.tessaly.cli.bench;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ public final class DemoCommand implements Callable<Integer> {
                 """, Math.round(workload.durationS()), CHECKOUTS_PER_SECOND);
         Report report = new Bench(
                         workload, CHECKOUTS_PER_SECOND, Shape.SMALLEST, null, keep, false, true, Conditions.IDEAL)
-                .run()
+                .run(List.of())
                 .report();
         report.print(System.out);
         if (report.passed()) {

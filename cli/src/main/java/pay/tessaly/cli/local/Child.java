@@ -40,7 +40,13 @@ public final class Child {
     private long earlierCpuNanos;
     private long currentCpuNanos;
 
-    Child(String name, List<String> arguments, Map<String, String> environment, @Nullable CpuSet cpus, Path log) {
+    Child(
+            String name,
+            String launcher,
+            List<String> arguments,
+            Map<String, String> environment,
+            @Nullable CpuSet cpus,
+            Path log) {
         this.name = name;
         this.log = log;
         // Each wrapper execs the next, so the child's pid is the JVM's. Its own session keeps Ctrl-C from reaching it.
@@ -48,7 +54,7 @@ public final class Child {
         if (cpus != null) {
             command.addAll(List.of("taskset", "-c", cpus.toString()));
         }
-        command.add(System.getProperty("tpay.launcher", "./tpay"));
+        command.add(launcher);
         command.addAll(arguments);
         builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile()));
         builder.environment().putAll(environment);

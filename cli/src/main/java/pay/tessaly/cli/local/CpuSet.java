@@ -23,7 +23,11 @@ public record CpuSet(List<Integer> cpus) {
 
     /** The CPUs that this process may run on. */
     public static CpuSet allowed() {
-        return parse(Proc.status(ProcessHandle.current().pid(), "Cpus_allowed_list")
+        return allowedTo(ProcessHandle.current().pid());
+    }
+
+    public static CpuSet allowedTo(long pid) {
+        return parse(Proc.status(pid, "Cpus_allowed_list")
                 .orElseThrow(() -> new CommandFailure("can't read /proc; a local cluster needs Linux")));
     }
 
@@ -59,6 +63,11 @@ public record CpuSet(List<Integer> cpus) {
                 "-c",
                 toString(),
                 Long.toString(ProcessHandle.current().pid()));
+    }
+
+    /** A thread that has ended meanwhile is no failure. */
+    public void pinThread(long id) {
+        Tools.run("sh", "-c", "taskset -pc %s %d || [ ! -e /proc/%d ]".formatted(this, id, id));
     }
 
     @Override

@@ -262,7 +262,14 @@ public final class LocalCluster implements Closeable {
             }
             variables.put(Trust.VARIABLE, authority.certificateFile().toString());
         }
-        return new Child(name, allArguments, variables, cpus, log(name));
+        String launcher = System.getProperty("tpay.launcher", "./tpay");
+        String forNodes = System.getenv("TPAY_NODE_LAUNCHER");
+        if (forNodes != null && arguments.getFirst().equals("node")) {
+            launcher = forNodes;
+            // Otherwise that launcher would run this build's jars.
+            variables.put("TPAY_LIB", "");
+        }
+        return new Child(name, launcher, allArguments, variables, cpus, log(name));
     }
 
     private String advertised(int node) {

@@ -28,6 +28,15 @@ public final class Proc {
         return process.info().totalCpuDuration().map(cpu -> cpu.toNanos()).orElse(0L);
     }
 
+    /** The ids of the threads whose names contain this. */
+    public static List<Long> threadsNamed(long pid, String part) {
+        return list("/proc/" + pid + "/task")
+                .filter(thread ->
+                        field(thread.resolve("status"), "Name").orElse("").contains(part))
+                .map(thread -> Long.valueOf(String.valueOf(thread.getFileName())))
+                .toList();
+    }
+
     /** By all processes of this network namespace. */
     public static long segmentsSent() {
         List<List<String>> table = lines(Path.of("/proc/net/snmp")).stream()

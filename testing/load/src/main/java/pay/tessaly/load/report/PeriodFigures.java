@@ -72,7 +72,7 @@ public record PeriodFigures(Period period, Map<Column, Double> values) {
         out.println();
     }
 
-    private double value(Column column) {
+    public double value(Column column) {
         return values.getOrDefault(column, Double.NaN);
     }
 

@@ -92,11 +92,20 @@ public record Workload(
     }
 
     public Workload withSeed(long newSeed) {
+        return with(newSeed, durationS, arrivals, pass);
+    }
+
+    /** The same clients and gateway, at other rates and under other limits. */
+    public Workload withArrivals(double newDurationS, List<Arrival> newArrivals, Pass newPass) {
+        return with(seed, newDurationS, newArrivals, newPass);
+    }
+
+    private Workload with(long newSeed, double newDurationS, List<Arrival> newArrivals, Pass newPass) {
         return new Workload(
                 name,
                 newSeed,
-                durationS,
-                arrivals,
+                newDurationS,
+                newArrivals,
                 cartSizes,
                 sellers,
                 amount,
@@ -105,7 +114,7 @@ public record Workload(
                 gateway,
                 gatewayKeyTtlS,
                 nodeFaults,
-                pass,
+                newPass,
                 unknownFields);
     }
 
@@ -130,11 +139,15 @@ public record Workload(
 
     /** The mean number of checkouts in a run with a base of 1. */
     public double checkoutsPerBase() {
+        return checkoutsPerBase(0, durationS);
+    }
+
+    public double checkoutsPerBase(double fromS, double toS) {
         int steps = 10_000;
         return IntStream.range(0, steps)
-                        .mapToDouble(step -> rateAt((step + 0.5) * durationS / steps))
+                        .mapToDouble(step -> rateAt(fromS + (step + 0.5) * (toS - fromS) / steps))
                         .sum()
-                * durationS
+                * (toS - fromS)
                 / steps;
     }
 
