@@ -17,12 +17,28 @@ A cluster with one gateway counts nothing, and stores no gateway.
 
 ## The rule
 
-Among the gateways that have the amount, prefer one where the shard's own slice has it, because no other shard can be spending that. Then prefer the gateway of the seller's latest sale.
+Among the gateways that have the amount, prefer one where the shard's own slice has it even after covering what other shards have overdrawn there, because no other shard can be spending that. Then prefer the gateway of the seller's latest sale.
 
 Our first idea, the richest gateway, is wrong even when every seller's money is in one place. Let a have 100 at the first gateway, and b and c have 60 and 50 at the second. It pays a from the second and b from the first,
 and then neither has c's 50. The latest sale costs a read or a few of the seller's entries, and no state.
 
-If no gateway has the amount, the richest is asked. Failing the payout would be wrong for a provider that lends, or whose top-up isn't in the feed yet. Dividing it would make one payout two operations, with a state for half paid.
+If all gateways together lack the amount, the richest is asked. Failing the payout would be wrong for a provider that lends, or whose top-up isn't in the feed yet.
+
+## When only several gateways together have it
+
+| Option | Verdict |
+| --- | --- |
+| Ask the richest | Built first, and wrong: a plain run that pays everyone ended with a gateway at -1043 |
+| One payout with several operations | A payout is `paid` or `failed`, and a bank transfer can't be undone, so neither word is true if the second part is declined. Returns, restores and audits all assume one operation, too |
+| Wait for the money | Breaks the promise that a saved payout ends within a minute |
+| **Refuse a request, and let a run make several ordinary payouts** | Chosen. The refusal is retriable, since the next sale may end it. A run has no single status to keep true |
+
+A run divides within its shard's own slices before it borrows. Those hold at least what the shard's sellers are owed, unless money went to the bank, so shards that run side by side never count on the same money.
+A request borrows before it is refused. Two that borrow at once can still overdraw a gateway. One owner of all reservations would stop that, at a commit on a second shard for each payout,
+and would still not know of a chargeback in the same second. Only the gateway can check its balance, and when it declines, the books stay right.
+
+Parts go one at a time, for the sake of restores. Sent together, a second part could be pending while the first never left, and a restored run that doesn't divide would pay the whole balance beside it.
+In order, a pending part always follows one that is in the feed, and the recovery searches for the successor of each run's payout that it meets.
 
 ## What the choice broke
 

@@ -10,7 +10,7 @@
 
 **Cost.** With several gateways, a client's payout first reads the other ledger shards.
 
-**Still open: a payout that no one gateway covers** overdraws the richest. That isn't rare at the end of a run that pays everyone. In a model-run test with 300 sales and 150 sellers, one gateway ended at -1043 and the other at 3193, and `reconcile` failed.
-No choice among whole payouts can avoid it: a seller with 1000 at each of two gateways can't be paid 2000 by either. The payout must be divided, or wait for a bank transfer, and neither is built. `PayoutGatewayTest.oneThatNoGatewayCoversAloneOverdrawsNone` is expected to fail.
+**The first fix was too narrow.** A payout that no one gateway covered overdrew the richest, which isn't rare at the end of a run that pays everyone. In a model-run test with 300 sales and 150 sellers, one gateway ended at -1043 and the other at 3193.
+No choice among whole payouts can avoid that: a seller with 1000 at each of two gateways can't be paid 2000 by either. So a run divides such a balance, and a request for it is refused.
 
-**Test.** The suite `two-gateways`, `PayoutGatewayTest` and `GatewayChoiceTest`. Planted: `payout-goes-by-hash` and `payout-takes-anothers-money`.
+**Test.** The suite `two-gateways`, `PayoutGatewayTest` and `GatewayChoiceTest`. Planted: `payout-goes-by-hash`, `run-never-divides` and `payout-takes-anothers-money`.

@@ -111,6 +111,9 @@ public final class Problem extends RuntimeException {
             case EXCEEDS_HELD ->
                 new Problem(409, "exceeds_held", "the amount is more than platform:tax holds in this currency");
             case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
+            case SPREAD_OVER_GATEWAYS ->
+                unavailable(
+                        "no single gateway holds this amount now; pay it in smaller parts, or by a payout run, which divides it");
             case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
             case WOULD_FAIL ->
                 unavailable(

@@ -107,8 +107,33 @@ final class LostTransfers {
             if (isTransfer && found.difference().isLostRow() && ref != null && HeldCalls.isTransfer(ref)) {
                 unanswered++;
                 search(new Decline(ref, row.id(), row.currency(), row.amount()));
+                findPartAfter(ref, row.currency());
             }
         }
+    }
+
+    /** A run that is made again may not divide a balance as the lost one did, so it wouldn't come upon a part that is still pending. */
+    private void findPartAfter(OperationRef made, String currency) {
+        if (isOfRun(made) && gateway.count() > 1 && sagas.level().atLeast(FeatureLevel.V0_5)) {
+            unanswered++;
+            findPart(new OperationRef(Kind.PAYOUT, made.owner(), Run.payoutAfter(made.part()), 1), currency);
+        }
+    }
+
+    private void findPart(OperationRef part, String currency) {
+        searches.find(part, () -> true, result -> {
+            if (result.operations().isEmpty() && !result.isFinal()) {
+                leader.later(SEARCH_AGAIN_MS, () -> findPart(part, currency));
+                return;
+            }
+            unanswered--;
+            for (GatewayOperation shown : result.operations()) {
+                if (shown.traceStatus() == Trace.Status.PENDING) {
+                    var taken = new LedgerCommand.PayOut(part.owner(), part.part(), currency, shown.amount());
+                    leader.propose(new LedgerCommand.BookPayOut(taken.at(shown.gateway()), ""));
+                }
+            }
+        });
     }
 
     private void search(Decline ifFailed) {
@@ -144,6 +169,7 @@ final class LostTransfers {
                 .max(GatewayOperation.FURTHEST_LAST)
                 .orElse(null);
         GatewayOperation other = shown.getFirst();
+        findPartAfter(ref, call.currency());
         if (!mayBeForgotten(ref)) {
             otherwise.run();
         } else if (own != null && own.traceStatus() == Trace.Status.DECLINED) {
@@ -160,7 +186,9 @@ final class LostTransfers {
     }
 
     private static boolean isOfRun(OperationRef ref) {
-        return ref.kind() == Kind.PAYOUT && ref.attempt() == 1 && ref.part().startsWith(Run.PAYOUT_PREFIX);
+        return ref.kind() == Kind.PAYOUT
+                && ref.attempt() == 1
+                && !Run.ofPayout(ref.part()).isEmpty();
     }
 
     /** The row of a success is in the feed before its failure shows in a search. The resume has waited for the feed. */

@@ -1,6 +1,6 @@
 package pay.tessaly.money.finance;
 
-import pay.tessaly.money.journal.Holdings;
+import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Effects;
 
@@ -8,6 +8,5 @@ import pay.tessaly.money.saga.Effects;
 @FunctionalInterface
 public interface Payer {
     /** The id must be unused. */
-    Payout start(
-            String seller, String id, String currency, long amount, Holdings elsewhere, long nowMs, Effects effects);
+    Payout start(String seller, String id, String currency, Draw draw, long nowMs, Effects effects);
 }

@@ -47,6 +47,16 @@ public final class Progress implements Encodable {
         count(fate, amount);
     }
 
+    /** The seller still counts as pending. */
+    void payPart(long amount) {
+        reducePending(amount);
+        add(Fate.PAID, new Tally(0, BigInteger.valueOf(amount)));
+    }
+
+    void reducePending(long amount) {
+        add(Fate.PENDING, new Tally(0, BigInteger.valueOf(-amount)));
+    }
+
     private void add(Fate fate, Tally more) {
         tallies.set(fate.ordinal(), of(fate).plus(more));
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.money.finance;
 
+import java.util.regex.Pattern;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -23,6 +24,20 @@ public record Run(
     public static final String PAYOUT_PREFIX = "run-";
 
     public static final int MAX_ID_CHARS = 60;
+
+    /** The further payouts of a balance that is drawn on several gateways have {@code pt2-} and so on in its place. */
+    private static final Pattern PAYOUT_ID = Pattern.compile("(run|pt[2-9])-.+");
+
+    /** Empty if no run would give a payout this id. */
+    public static String ofPayout(String payoutId) {
+        return PAYOUT_ID.matcher(payoutId).matches() ? payoutId.substring(PAYOUT_PREFIX.length()) : "";
+    }
+
+    /** The id of the part that may follow one of a run's payouts. */
+    public static String payoutAfter(String payoutId) {
+        int part = payoutId.startsWith(PAYOUT_PREFIX) ? 1 : Character.digit(payoutId.charAt(2), 10);
+        return "pt" + (part + 1) + '-' + ofPayout(payoutId);
+    }
 
     Run cancel() {
         return new Run(id, terms, schedule, createdAtMs, true, finishedAtMs, progress);

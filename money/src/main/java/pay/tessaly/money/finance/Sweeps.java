@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -17,6 +18,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Progress.Fate;
 import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.SellerAccounts;
@@ -24,6 +26,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -145,36 +148,88 @@ public final class Sweeps implements Encodable {
             sweep.progress.count(Fate.ID_TAKEN, amount);
             note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
         } else {
-            payer.start(seller, id, accounts.currency(), amount, elsewhere, nowMs, effects);
+            List<Draw> draws = elsewhere.gateways() > 0 && level.get().atLeast(FeatureLevel.V0_5)
+                    ? journal.gatewaysFor(seller, sweep.currency(), amount, elsewhere)
+                            .draws()
+                    : List.of(new Draw(GatewayNumber.BY_HASH, amount));
+            payFirst(sweep, seller, id, draws, nowMs, effects);
             sweep.pending.add(seller);
             sweep.progress.count(Fate.PENDING, amount);
         }
     }
 
+    /** Parts go one at a time, so that a restore finds each from the settlement row of the one before. */
+    private void payFirst(Sweep sweep, String seller, String id, List<Draw> draws, long nowMs, Effects effects) {
+        payer.start(seller, id, sweep.currency(), draws.getFirst(), nowMs, effects);
+        if (draws.size() > 1 || !id.startsWith(Run.PAYOUT_PREFIX)) {
+            List<Draw> later = List.copyOf(draws.subList(1, draws.size()));
+            later.forEach(draw -> journal.gatewayFunds().setAside(draw.gateway(), sweep.currency(), draw.amount()));
+            sweep.divided.put(seller, new Sweep.Divided(id, later));
+        }
+    }
+
     /** Must follow each outcome of any payout. */
-    public void settled(Payout payout) {
-        if (payout.isFinal()) {
-            end(payout, payout.step().hasSucceeded() ? Fate.PAID : Fate.DECLINED);
+    public void settled(Payout payout, long nowMs, Effects effects) {
+        Sweep sweep = payout.isFinal() ? awaiting(payout) : null;
+        if (sweep == null) {
+            return;
+        }
+        String seller = Saga.ownerOf(payout.key());
+        List<Draw> later = takeLaterParts(sweep, seller);
+        if (later.isEmpty() || !payout.step().hasSucceeded()) {
+            end(sweep, seller, payout.step().hasSucceeded() ? Fate.PAID : Fate.DECLINED, payout.amount() + sum(later));
+            return;
+        }
+        sweep.progress.payPart(payout.amount());
+        String next = Run.payoutAfter(Saga.idOf(payout.key()));
+        BigInteger payable = journal.sellerTotals(seller, sweep.currency()).balance(Account.PAYABLE);
+        if (holds.stop(seller)) {
+            end(sweep, seller, Fate.HELD, sum(later));
+        } else if (isUsed.test(Saga.key(seller, next))) {
+            end(sweep, seller, Fate.ID_TAKEN, sum(later));
+        } else if (sweep.canceled
+                || payable.compareTo(BigInteger.valueOf(later.getFirst().amount())) < 0) {
+            sweep.progress.reducePending(sum(later));
+            end(sweep, seller, Fate.PAID, 0);
+        } else {
+            payFirst(sweep, seller, next, later, nowMs, effects);
         }
     }
 
     /** A payout that a restore had forgotten turns out to have this one's id. Returns whether this one was a run's. */
     public boolean giveWay(Payout payout) {
-        return end(payout, Fate.ID_TAKEN);
+        Sweep sweep = awaiting(payout);
+        if (sweep != null) {
+            String seller = Saga.ownerOf(payout.key());
+            end(sweep, seller, Fate.ID_TAKEN, payout.amount() + sum(takeLaterParts(sweep, seller)));
+        }
+        return sweep != null;
     }
 
-    private boolean end(Payout payout, Fate fate) {
+    private @Nullable Sweep awaiting(Payout payout) {
         String id = Saga.idOf(payout.key());
-        Sweep sweep = id.startsWith(Run.PAYOUT_PREFIX) ? open.get(id.substring(Run.PAYOUT_PREFIX.length())) : null;
-        if (sweep == null || !sweep.pending.remove(Saga.ownerOf(payout.key()))) {
-            return false;
-        }
-        sweep.progress.settle(fate, payout.amount());
+        Sweep sweep = open.isEmpty() ? null : open.get(Run.ofPayout(id));
+        return sweep != null && sweep.awaits(Saga.ownerOf(payout.key()), id) ? sweep : null;
+    }
+
+    private List<Draw> takeLaterParts(Sweep sweep, String seller) {
+        Sweep.Divided divided = sweep.divided.remove(seller);
+        List<Draw> later = divided == null ? List.of() : divided.later();
+        later.forEach(draw -> journal.gatewayFunds().setAside(draw.gateway(), sweep.currency(), -draw.amount()));
+        return later;
+    }
+
+    private static long sum(List<Draw> draws) {
+        return draws.stream().mapToLong(Draw::amount).sum();
+    }
+
+    private void end(Sweep sweep, String seller, Fate fate, long amount) {
+        sweep.pending.remove(seller);
+        sweep.progress.settle(fate, amount);
         if (fate != Fate.PAID) {
-            note(sweep, new Unpaid(Saga.ownerOf(payout.key()), fate, payout.amount()));
+            note(sweep, new Unpaid(seller, fate, amount));
         }
         fileIfOver(sweep);
-        return true;
     }
 
     private void note(Sweep sweep, Unpaid seller) {
@@ -202,10 +257,10 @@ public final class Sweeps implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.list(open.values(), Sweep::write);
+        out.list(open.values(), (sweep, to) -> sweep.write(to, level.get()));
     }
 
     void load(Decoder in) {
-        in.list(Sweep::read).forEach(sweep -> open.put(sweep.run, sweep));
+        in.list(from -> Sweep.read(from, level.get())).forEach(sweep -> open.put(sweep.run, sweep));
     }
 }

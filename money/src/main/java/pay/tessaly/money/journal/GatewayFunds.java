@@ -1,11 +1,9 @@
 package pay.tessaly.money.journal;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -99,27 +97,10 @@ public final class GatewayFunds implements Encodable {
                 : new Holdings(Arrays.stream(held).boxed().toList());
     }
 
-    /**
-     * A gateway that has the amount, or else the one that has most. It prefers one where this shard's own slice has it, since
-     * no other shard counts on that at the same moment. Next it prefers that of the seller's latest sale, so as to leave other sellers' money where it is.
-     *
-     * @param elsewhere the other shards' slices as they lately were, with a number for every gateway
-     */
-    GatewayNumber choose(SellerAccounts seller, long amount, Holdings elsewhere) {
-        int count = elsewhere.gateways();
-        Holdings own = in(seller.currency());
-        Holdings all = own.plus(elsewhere);
+    GatewayChoice choice(SellerAccounts seller, long amount, Holdings elsewhere) {
         Entry sale = latestSale(seller);
-        int home = sale == null ? -1 : placeOf(sale, count).orElse(-1);
-        int chosen = IntStream.range(0, count)
-                .boxed()
-                .max(Comparator.<Integer, Boolean>comparing(place -> all.at(place) >= amount)
-                        .thenComparing(place -> all.at(place) >= amount && own.at(place) >= amount)
-                        .thenComparing(place -> all.at(place) >= amount && place == home)
-                        .thenComparingLong(all::at)
-                        .thenComparing(place -> place == home))
-                .orElseThrow();
-        return GatewayNumber.at(chosen, count);
+        int home = sale == null ? -1 : placeOf(sale, elsewhere.gateways()).orElse(-1);
+        return new GatewayChoice(in(seller.currency()), elsewhere, home, amount);
     }
 
     private @Nullable Entry latestSale(SellerAccounts seller) {

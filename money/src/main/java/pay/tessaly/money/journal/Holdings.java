@@ -10,9 +10,18 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.TaggedFields;
 
-/** What some ledger shards have at each gateway, in one currency. A list that ends early has nothing at the rest. */
-public record Holdings(List<Long> byPlace) implements Encodable {
+/**
+ * What some ledger shards have at each gateway, in one currency. A list that ends early has nothing at the rest.
+ *
+ * @param overdrawn the sum of the slices that are below zero, as a positive amount
+ */
+public record Holdings(List<Long> byPlace, List<Long> overdrawn) implements Encodable {
     public static final Holdings NONE = new Holdings(List.of());
+
+    /** One shard's. */
+    public Holdings(List<Long> byPlace) {
+        this(byPlace, byPlace.stream().map(amount -> Math.max(0, -amount)).toList());
+    }
 
     public static Holdings zero(int gateways) {
         return new Holdings(IntStream.range(0, gateways).mapToObj(_ -> 0L).toList());
@@ -23,13 +32,25 @@ public record Holdings(List<Long> byPlace) implements Encodable {
     }
 
     public long at(int place) {
-        return place < byPlace.size() ? byPlace.get(place) : 0;
+        return at(byPlace, place);
+    }
+
+    private static long at(List<Long> amounts, int place) {
+        return place < amounts.size() ? amounts.get(place) : 0;
+    }
+
+    long overdrawnAt(int place) {
+        return at(overdrawn, place);
     }
 
     public Holdings plus(Holdings other) {
-        return new Holdings(IntStream.range(0, Math.max(gateways(), other.gateways()))
-                .mapToObj(place -> at(place) + other.at(place))
-                .toList());
+        return new Holdings(sum(byPlace, other.byPlace), sum(overdrawn, other.overdrawn));
+    }
+
+    private static List<Long> sum(List<Long> some, List<Long> more) {
+        return IntStream.range(0, Math.max(some.size(), more.size()))
+                .mapToObj(place -> at(some, place) + at(more, place))
+                .toList();
     }
 
     /** For a tagged field, which leaves {@link #NONE} out. */
@@ -43,10 +64,10 @@ public record Holdings(List<Long> byPlace) implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.list(byPlace, (amount, to) -> to.number(amount));
+        out.list(byPlace, (amount, to) -> to.number(amount)).list(overdrawn, (amount, to) -> to.number(amount));
     }
 
     public static Holdings read(Decoder in) {
-        return new Holdings(in.list(Decoder::number));
+        return new Holdings(in.list(Decoder::number), in.list(Decoder::number));
     }
 }

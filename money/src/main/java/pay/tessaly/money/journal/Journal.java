@@ -8,7 +8,6 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Stored;
 
 /** One shard's entries, and the balances that they add up to. Posting is the only way to change either. */
@@ -94,9 +93,9 @@ public final class Journal implements Encodable {
         return gatewayFunds;
     }
 
-    /** For a payout that the seller's balance covers. See {@link GatewayFunds#choose}. */
-    public GatewayNumber gatewayFor(String seller, String currency, long amount, Holdings elsewhere) {
-        return gatewayFunds.choose(requireNonNull(balances.find(seller, currency)), amount, elsewhere);
+    /** For an amount that the seller's balance covers. */
+    public GatewayChoice gatewaysFor(String seller, String currency, long amount, Holdings elsewhere) {
+        return gatewayFunds.choice(requireNonNull(balances.find(seller, currency)), amount, elsewhere);
     }
 
     public Balances balances() {

@@ -13,6 +13,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
@@ -147,11 +148,14 @@ public final class Ledger implements SagaStateMachine, Part {
             return adopted;
         }
         Payout payout = begin(asked, nowMs, effects);
-        // One that is final already has failed and changed nothing. That would be a lie if it was paid before a
-        // restore.
-        String breakId = payout.isFinal() ? forgotten().breakOf(payout.key()) : null;
+        // A refusal or a failure would be a lie if it was paid before a restore.
+        String breakId =
+                payout == null || payout.isFinal() ? forgotten().breakOf(Saga.key(asked.seller(), asked.id())) : null;
         if (breakId != null) {
             return out -> out.choice(Verdict.ALREADY_PAID).text(breakId);
+        }
+        if (payout == null) {
+            return mayFail ? Verdict.SPREAD_OVER_GATEWAYS : Verdict.WOULD_FAIL;
         }
         return payout.isFinal() && !mayFail ? Verdict.WOULD_FAIL : save(asked, payout, effects);
     }
@@ -226,17 +230,17 @@ public final class Ledger implements SagaStateMachine, Part {
         save(made, payout, effects);
     }
 
-    private Payout startPayout(
-            String seller, String id, String currency, long amount, Holdings elsewhere, long nowMs, Effects effects) {
-        var asked = new LedgerCommand.PayOut(seller, id, currency, amount, Origin.UNKNOWN, elsewhere);
-        return save(asked, begin(asked, nowMs, effects), effects);
+    private Payout startPayout(String seller, String id, String currency, Draw draw, long nowMs, Effects effects) {
+        var asked = new LedgerCommand.PayOut(
+                seller, id, currency, draw.amount(), Origin.UNKNOWN.at(draw.gateway()), Holdings.NONE);
+        return save(asked, requireNonNull(begin(asked, nowMs, effects)), effects);
     }
 
-    private Payout begin(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
+    /** Null if only several gateways together have the amount. */
+    private @Nullable Payout begin(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
         Payout payout = create(asked, nowMs);
         Holdings elsewhere = finance.knowsGateways() ? asked.elsewhere() : Holdings.NONE;
-        payout.start(journal, finance.holds().stop(asked.seller()), elsewhere, effects);
-        return payout;
+        return payout.start(journal, finance.holds().stop(asked.seller()), elsewhere, effects) ? payout : null;
     }
 
     private Payout create(LedgerCommand.PayOut asked, long nowMs) {
@@ -269,7 +273,7 @@ public final class Ledger implements SagaStateMachine, Part {
             markIfFinished(payout, nowMs);
             effects.settled(outcome.ref());
             payouts.changed(payout, effects);
-            finance.sweeps().settled(payout);
+            finance.sweeps().settled(payout, nowMs, effects);
         }
     }
 

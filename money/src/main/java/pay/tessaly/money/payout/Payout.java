@@ -7,6 +7,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Holdings;
@@ -76,21 +77,28 @@ public final class Payout extends OneStepSaga {
      * The check and the reservation are one step on the shard that has the balance, so no two payouts share funds.
      *
      * @param elsewhere {@link Holdings#NONE} if there is no gateway to choose
+     * @return false, with nothing changed, if only several gateways together have the amount
      */
-    public void start(Journal journal, boolean onHold, Holdings elsewhere, Effects effects) {
+    public boolean start(Journal journal, boolean onHold, Holdings elsewhere, Effects effects) {
         if (onHold) {
             phase = Phase.HELD;
-            return;
+            return true;
         }
         if (journal.sellerTotals(seller, currency).balance(Account.PAYABLE).compareTo(BigInteger.valueOf(amount)) < 0) {
             phase = Phase.INSUFFICIENT_FUNDS;
-            return;
+            return true;
         }
         if (elsewhere.gateways() > 0) {
-            gateway = journal.gatewayFor(seller, currency, amount, elsewhere);
+            List<Draw> draws =
+                    journal.gatewaysFor(seller, currency, amount, elsewhere).fewestDraws();
+            if (draws.size() > 1) {
+                return false;
+            }
+            gateway = draws.getFirst().gateway();
         }
         reserve(journal);
         forEachOpenCall(effects::opened);
+        return true;
     }
 
     public void reserve(Journal journal) {

@@ -29,7 +29,9 @@ public enum Verdict implements Reply {
     NOT_SHOWN,
     EXCEEDS_HELD,
     /** What the command says of other shards may be out of date, and the decision would rest on it. */
-    READ_AGAIN;
+    READ_AGAIN,
+    /** The gateways have a payout's amount together, but none has it alone. */
+    SPREAD_OVER_GATEWAYS;
 
     public static final List<Verdict> ALL = List.of(values());
 

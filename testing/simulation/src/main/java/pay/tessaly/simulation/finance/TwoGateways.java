@@ -17,14 +17,15 @@ import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Each seller sells at one of two gateways only, with no fee, and is paid by requests and by runs. So there is always a gateway
- * that has a payout's money, and the last run leaves no room for one wrong choice.
+ * Sellers sell at two gateways with no fee, so the last run leaves no room for one wrong choice. In some seeds each keeps to one
+ * gateway, and is paid by requests and by runs. In the others each sells at both, and runs must divide their balances.
  */
 public final class TwoGateways implements Scenario {
     private static final int SELLERS = 8;
 
     private final World world;
     private final Timeline time;
+    private final boolean sellAtBoth;
     private int ids;
     private int open;
 
@@ -32,7 +33,10 @@ public final class TwoGateways implements Scenario {
         this.world = world;
         time = world.time();
         time.repeat(200, world::isFaulty, this::sell);
-        time.repeat(700, world::isFaulty, this::payOut);
+        sellAtBoth = time.random().nextBoolean();
+        if (!sellAtBoth) {
+            time.repeat(700, world::isFaulty, this::payOut);
+        }
         time.repeat(
                 3000, world::isFaulty, () -> finish("/v1/payout-runs/r" + ids++, "{'currency':'USD','minimum':500}"));
     }
@@ -42,7 +46,7 @@ public final class TwoGateways implements Scenario {
         String id;
         do {
             id = "c" + ids++;
-        } while (GatewayNumber.BY_HASH.place(id, 2) != seller % 2);
+        } while (!sellAtBoth && GatewayNumber.BY_HASH.place(id, 2) != seller % 2);
         finish(
                 "/v1/checkouts/" + id,
                 "{'shopper':'u','currency':'USD','payment_method':'tok','legs':[{'seller':'g%d','amount':%d}]}"
@@ -94,10 +98,11 @@ public final class TwoGateways implements Scenario {
         for (int place = 0; place < 2; place++) {
             Map<String, Long> heldFor = new HashMap<>();
             for (OperationRecord made : world.gateways().get(place).operations()) {
+                String owner = sellAtBoth ? "all sellers" : made.seller();
                 if (made.status() == OperationStatus.SUCCEEDED && made.type() == OperationType.CAPTURE) {
-                    heldFor.merge(made.seller(), made.amount(), Long::sum);
+                    heldFor.merge(owner, made.amount(), Long::sum);
                 } else if (made.status() == OperationStatus.SUCCEEDED && made.type() == OperationType.PAYOUT) {
-                    heldFor.merge(made.seller(), -made.amount(), Long::sum);
+                    heldFor.merge(owner, -made.amount(), Long::sum);
                     Violation.unless(paid.add(made.seller() + '/' + made.payout()), "paid twice: %s", made);
                     time.count("payouts at gateway " + (place + 1), 1);
                 }

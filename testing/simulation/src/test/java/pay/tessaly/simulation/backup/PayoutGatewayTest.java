@@ -2,18 +2,19 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.simulation.world.CardGateway;
+import pay.tessaly.simulation.world.Reply;
 
 /** A payout goes to a gateway that has the money, which a restored cluster would choose otherwise. */
 class PayoutGatewayTest {
@@ -60,17 +61,63 @@ class PayoutGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "payout-is-drawn-on-an-empty-gateway", withExceptions = AssertionError.class)
-    void oneThatNoGatewayCoversAloneOverdrawsNone() {
+    void oneThatNoGatewayCoversAloneIsRefusedUntilOneDoes() {
         sellAt(USUAL, "a");
         sellAt(OTHER, "a");
-        shop.call("PUT", "/v1/sellers/a/payouts/p?wait=5", "{\"currency\": \"USD\", \"amount\": 2000}");
+        String both = "{\"currency\": \"USD\", \"amount\": 2000}";
+        List<Reply> replies = new ArrayList<>();
+        shop.world.client().call("PUT", "/v1/sellers/a/payouts/p", both, replies::add);
+        shop.world.time().passMs(5000);
+        Reply refused = replies.getFirst();
 
-        assertThat(List.of(USUAL, OTHER))
-                .allMatch(place -> payoutsAt(place).stream()
-                                .mapToLong(OperationRecord::amount)
-                                .sum()
-                        <= 1000);
+        assertThat(refused.status()).isEqualTo(503);
+        assertThat(refused.text("detail")).contains("no single gateway");
+        assertThat(List.of(USUAL, OTHER)).allMatch(place -> payoutsAt(place).isEmpty());
+        assertThat(shop.payable("a")).isEqualTo(2000);
+
+        sellAt(OTHER, "a");
+        assertThat(shop.call("PUT", "/v1/sellers/a/payouts/p?wait=5", both).text("status"))
+                .isEqualTo("paid");
+        assertThat(payoutsAt(OTHER)).map(OperationRecord::amount).containsExactly(2000L);
+    }
+
+    @Test
+    void aRunDividesABalanceThatNoGatewayCoversAlone() {
+        sellAt(USUAL, "a");
+        sellAt(OTHER, "a");
+        run("monday");
+
+        assertThat(payoutsAt(OTHER)).map(OperationRecord::payout).containsExactly("run-monday");
+        assertThat(payoutsAt(USUAL)).map(OperationRecord::payout).containsExactly("pt2-monday");
+        assertThat(shop.world.client().get("/v1/payout-runs/monday").at("/paid"))
+                .hasToString("{\"count\":1,\"amount\":2000}");
+        assertThat(shop.payable("a")).isZero();
+        shop.assertBooksAgree();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoreFindsALaterPartThatIsStillPending(boolean isRunAgain) {
+        sellAt(USUAL, "a");
+        sellAt(OTHER, "a");
+        shop.backUp();
+        keepPending(USUAL);
+        run("monday");
+        gateway(USUAL).setWeather(Weather.INSTANT);
+        shop.restoreAndPromote();
+        if (isRunAgain) {
+            run("monday");
+        }
+        shop.steps.await("can_resume");
+        shop.steps.book();
+        shop.steps.resume("{}");
+        run("tuesday");
+        shop.world.time().passMs(500_000);
+
+        assertThat(payoutsAt(OTHER)).hasSize(1);
+        assertThat(payoutsAt(USUAL)).map(OperationRecord::payout).containsExactly("pt2-monday");
+        assertThat(shop.call("GET", "/v1/sellers/a/payouts/pt2-monday", "").text("status"))
+                .isEqualTo("paid");
     }
 
     /** A pending payout has no row, so only a search shows it. */
@@ -89,8 +136,7 @@ class PayoutGatewayTest {
         sellAt(OTHER, "b");
         sellAt(OTHER, "a");
         if (isPending) {
-            gateway(OTHER)
-                    .setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 200000, \"p99\": 200000}}"));
+            keepPending(OTHER);
         }
         shop.payOut("a", "run-monday", 1);
         assertThat(payoutsAt(OTHER)).hasSize(1);
@@ -119,6 +165,15 @@ class PayoutGatewayTest {
                         .get("/v1/reconciliation/breaks?status=open")
                         .toString())
                 .doesNotContain("payout");
+    }
+
+    private void run(String id) {
+        shop.call("PUT", "/v1/payout-runs/" + id, "{\"currency\": \"USD\", \"minimum\": 0}");
+        shop.world.time().passMs(5000);
+    }
+
+    private void keepPending(int place) {
+        gateway(place).setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 200000, \"p99\": 200000}}"));
     }
 
     private void sellAt(int place, String seller) {

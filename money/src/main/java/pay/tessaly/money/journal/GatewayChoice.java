@@ -1,0 +1,71 @@
+package pay.tessaly.money.journal;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import pay.tessaly.money.saga.GatewayNumber;
+
+/**
+ * Which gateways pay an amount.
+ *
+ * @param elsewhere the other shards' slices as they lately were, with a number for every gateway
+ * @param home the place of the seller's latest sale, or -1
+ */
+public record GatewayChoice(Holdings own, Holdings elsewhere, int home, long amount) {
+    /** If all gateways together lack the amount, the richest is asked for it, as a single gateway would be. */
+    public List<Draw> draws() {
+        List<Draw> draws = within(this::uncontested);
+        if (draws.isEmpty()) {
+            draws = within(this::total);
+        }
+        return draws.isEmpty() ? List.of(draw(ranked(this::total).getFirst(), amount)) : draws;
+    }
+
+    /** Like {@link #draws}, but it counts on other shards' money before it divides the amount. */
+    public List<Draw> fewestDraws() {
+        List<Draw> draws = draws();
+        return draws.size() == 1 ? draws : within(this::total);
+    }
+
+    /** What no other shard counts on, since it is left even if this one makes up for all that they have overdrawn. */
+    private long uncontested(int place) {
+        return own.at(place) - elsewhere.overdrawnAt(place);
+    }
+
+    private long total(int place) {
+        return own.at(place) + elsewhere.at(place);
+    }
+
+    /** Empty if those funds aren't enough. */
+    private List<Draw> within(IntToLongFunction funds) {
+        List<Draw> draws = new ArrayList<>();
+        long left = amount;
+        for (int place : ranked(funds)) {
+            long part = Math.min(left, funds.applyAsLong(place));
+            if (part > 0) {
+                draws.add(draw(place, part));
+                left -= part;
+            }
+        }
+        return left == 0 ? draws : List.of();
+    }
+
+    /** The richest first, but the seller's own before all if it has enough, which leaves other sellers' money where it is. */
+    private List<Integer> ranked(IntToLongFunction funds) {
+        return IntStream.range(0, elsewhere.gateways())
+                .boxed()
+                .sorted(Comparator.<Integer, Boolean>comparing(
+                                place -> place == home && funds.applyAsLong(place) >= amount)
+                        .thenComparingLong(funds::applyAsLong)
+                        .thenComparing(place -> place == home)
+                        .reversed())
+                .limit(Draw.MAX_PER_BALANCE)
+                .toList();
+    }
+
+    private Draw draw(int place, long part) {
+        return new Draw(GatewayNumber.at(place, elsewhere.gateways()), part);
+    }
+}
