@@ -23,7 +23,7 @@ plant trust-any-folder unshared-folder upload/Lease 'if (isRightStore)' 'if (tru
 plant sweep-needed-logs retention control/Sweeper 'neededFrom.getOrDefault(run, Long.MAX_VALUE)' Long.MAX_VALUE
 plant sweep-nothing retention control/ArchiveControl 'sweep(uplink);' ''
 plant leaders-circle-at-a-stop full-stop replica/LeadershipTransfer '!hasTriedUnwilling' true
-plant on-without-closing early-loss control/ArchiveControl 'well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.ON' Stage.ON
+plant on-without-closing early-loss control/ArchiveControl 'well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.CLOSED' Stage.CLOSED
 plant restore-lacks-answer take-over upload/ArchiveGate 'hasPassed(restsOnEntry) || ' 'true || '
 plant restore-lacks-call take-over gateway/CallGate 'if (gate.hasPassed(entry))' 'if (true)'
 plant restore-lacks-posted take-over leader/OutboxRelay 'gate().whenArchived(' 'gate().whenArchived(0, '

@@ -77,7 +77,14 @@ class UpIT {
 
         try (Tpay up = Tpay.start(folder, "up")) {
             up.await("(is serving)");
-            assertThat(Tpay.start(folder, "archive", "status").expectExit(0)).contains("../archive is on");
+            // It is on at once, but on a busy machine a node that has just started may find the store slow.
+SmallCluster.await("every node can use it", () -> {
+    try (Tpay status = Tpay.start(folder, "archive", "status")) {
+        int exit = status.process().waitFor();
+        assertThat(status.log()).content().contains("../archive is on");
+        return exit == 0;
+    }
+});
         }
     }
 

@@ -102,7 +102,7 @@ record ArchiveRoutes(ArchiveControl archive) {
                         ArchiveSetting.NAME,
                         placement -> {
                             ArchiveSetting setting = ArchiveSetting.of(placement);
-                            if (setting != null && setting.stage() == Stage.ON) {
+                            if (setting != null && setting.stage().isComplete()) {
                                 throw new Problem(409, "archive_in_use", "the archive is on, and can't be turned off");
                             }
                             return setting == null ? Map.of() : change(setting.at(Stage.OFF));
@@ -119,8 +119,8 @@ record ArchiveRoutes(ArchiveControl archive) {
     }
 
     private static void show(@Nullable ArchiveStatus status, JsonGenerator json) {
-        json.writeStringProperty(
-                "state", Json.name(status == null ? Stage.OFF : status.setting().stage()));
+        Stage stage = status == null ? Stage.OFF : status.setting().stage();
+json.writeStringProperty("state", Json.name(stage == Stage.CLOSED ? Stage.CLOSING : stage));
         if (status != null) {
             json.writeStringProperty("url", status.setting().url())
                     .writeNumberProperty("lag_ms", status.lagMs())

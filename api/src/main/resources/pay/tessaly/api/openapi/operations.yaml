@@ -39,7 +39,7 @@ calls:
     summary: Turn the archive on
     description: >-
       Every member first tests the store, and one that can't use it brings 422 `unusable_store`. The old history is then
-      uploaded while payments go on. The cluster is protected once `state` is `on` and `shards_left` is empty.
+      uploaded while payments go on. The cluster is protected once `state` is `on`.
     body: ArchiveRequest
     answers: {200: Archive}
   DELETE /v1/cluster/archive:

@@ -32,7 +32,7 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
                 progress);
     }
 
-    /** For the nodes of {@code up}, {@code demo} and {@code bench}. An archive that was deleted is made anew. */
+    /** For the nodes of {@code up}, {@code demo} and {@code bench}. An archive that was deleted is made anew, and a half-made one is waited for. */
     void keepIn(Path folder) throws InterruptedException {
         boolean isEmpty;
         try (Stream<Path> content = Files.list(Files.createDirectories(folder.resolve(LOCAL_FOLDER)))) {
@@ -42,9 +42,10 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
         }
         String url = "../" + LOCAL_FOLDER;
         ArchiveReport report = report();
-        if (report.isOff() || (isEmpty && report.json().path("url").asString().equals(url))) {
-            enable(url, !report.isOff());
-        }
+        boolean isThere = report.json().path("url").asString("").equals(url);
+if (report.isOff() || isThere) {
+    enable(url, isThere && isEmpty);
+}
     }
 
     /** What someone has typed, as the nodes must be told it. A folder is made if its parent is on this machine. */

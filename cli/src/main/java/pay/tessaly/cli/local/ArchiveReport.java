@@ -15,7 +15,7 @@ public record ArchiveReport(JsonNode json) {
 
     /** Whether a restore would lose nothing that was confirmed. */
     public boolean isOn() {
-        return state().equals("on") && json.path("shards_left").isEmpty();
+        return state().equals("on") ;
     }
 
     public boolean hasProblems() {
@@ -33,10 +33,7 @@ public record ArchiveReport(JsonNode json) {
             case "on" ->
                 archive + " is on, and " + json.path("lag_ms").asLong() + " ms behind."
                         + (hasProblems() ? " Payments wait for it wherever a node that can't use it leads." : "")
-                        + (isOn()
-                                ? ""
-                                : " " + json.path("shards_left").size()
-                                        + " shards have yet to report that they are stored.");
+                        ;
             default -> archive + " is being turned on, and protects nothing yet. " + stillAwaited();
         };
     }

@@ -47,7 +47,7 @@ final class ArchiveFloor {
     /** Whether the cluster has an archive that can be restored. */
     boolean applies() {
         Uplink uplink = archiver.uplink(loop);
-        return uplink != null && uplink.setting().stage() == ArchiveSetting.Stage.ON;
+        return uplink != null && uplink.setting().stage().isComplete();
     }
 
     /** Null until the store has answered. The first call asks it. */

@@ -52,7 +52,7 @@ public final class ArchiveRestore {
     public Placement placement() {
         Placement placement = cluster.placement().placement();
         ArchiveSetting setting = ArchiveSetting.of(placement);
-        if (setting == null || setting.stage() != ArchiveSetting.Stage.ON) {
+        if (setting == null || !setting.stage().isComplete()) {
             throw new RestoreException(
                     "the archive of cluster " + placement.clusterName()
                             + " there was given up, or never fully turned on, so it may lack payments; restore the archive that replaced it, or a backup");

@@ -76,11 +76,23 @@ public final class ArchiveControl {
             return;
         }
         sweep(uplink);
-        if (uplink.setting().stage() != Stage.ON && !stepping) {
-            stepping = true;
-            Placement read = reactor.view().newest();
-            survey(read, status -> step(read, status));
+        Placement read = reactor.view().newest();
+ArchiveSetting setting = ArchiveSetting.of(read);
+if (setting == null || stepping) {
+    return;
+}
+switch (setting.stage()) {
+    case COPYING, CLOSING -> {
+        stepping = true;
+        survey(read, status -> step(read, status));
+    }
+    case CLOSED -> {
+        if (uplink.hasRecorded(setting)) {
+            move(read, setting, Stage.ON);
         }
+    }
+    case OFF, ON -> {}
+}
     }
 
     private void sweep(Uplink uplink) {
@@ -104,8 +116,13 @@ public final class ArchiveControl {
             stepping = false;
             return;
         }
-        ArchiveSetting next = well.at(well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.ON);
-        LOG.info("the archive at {} goes from {} to {}", next.url(), well.stage(), next.stage());
+        move(read, well, well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.CLOSED);
+}
+
+private void move(Placement read, ArchiveSetting from, Stage to) {
+stepping = true;
+ArchiveSetting next = from.at(to);
+LOG.info("the archive at {} goes from {} to {}", from.url(), from.stage(), to);
         var change = new DirectoryCommand.Revise(
                 loop.random().nextLong(),
                 ArchiveSetting.NAME,

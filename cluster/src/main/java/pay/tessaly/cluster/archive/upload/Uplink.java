@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.archive.upload;
 
+import pay.tessaly.cluster.placement.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +44,8 @@ public final class Uplink {
     private final Names.Epoch epoch;
     private final String probe;
     private volatile ArchiveSetting setting;
-    private volatile @Nullable Failure lastFailure;
+    private volatile @Nullable ArchiveSetting recorded;
+private volatile @Nullable Failure lastFailure;
     private volatile boolean closed;
 
     Uplink(Host host, Reactor first, ArchiveSetting setting, long run) {
@@ -85,7 +87,16 @@ public final class Uplink {
         }
     }
 
-    void close() {
+    void noteStored(Placement placement) {
+    recorded = ArchiveSetting.of(placement);
+}
+
+/** Whether this node has stored a placement with that setting. */
+public boolean hasRecorded(ArchiveSetting which) {
+    return which.equals(recorded);
+}
+
+void close() {
         closed = true;
     }
 

@@ -56,7 +56,7 @@ public final class EarlyLoss implements Scenario {
     private boolean isStoredAsOn() {
         Placement placement = world.placement().orElseThrow();
         ArchiveSetting setting = ArchiveSetting.of(placement);
-        if (setting == null || setting.stage() != ArchiveSetting.Stage.ON) {
+        if (setting == null || !setting.stage().isComplete()) {
             return false;
         }
         Names.Epoch epoch = new Names(setting.clusterId()).epoch(setting.epoch());

@@ -80,7 +80,7 @@ public final class Enabling implements Scenario {
 
     private void onStatus(Reply reply) {
         if (reply.body().path("state").asString("").equals("on")
-                && reply.body().path("shards_left").isEmpty()) {
+                ) {
             open = "";
         } else {
             open = "the archive isn't on: " + reply;
