@@ -25,8 +25,7 @@ At any one moment the store has *dropped ≤ posted ≤ made* for each outbox an
 A backup holds the outboxes meanwhile, which a drill mustn't. So it reads everything, then the ledgers on, and then the checkout shards on, and in that last pass posts each entry itself before the outbox can drop it.
 
 The first version fetched a window of log objects at once, but waited for each late one in turn, 2 s apiece. With 10% of the store's calls failing, a simulated drill read more slowly than the cluster wrote, and each pass
-was longer than the last. Repeating the late ones together wasn't enough: one drill still hadn't ended after 160 simulated seconds. They are now repeated after 0.5 s, beside their first tries, and a take-over skips these passes. That helps, and [is no cure](bugs/drill-falls-behind.md).
-A drill must still read faster than its cluster writes, and it takes the nodes' logs one after another. That is untested on many nodes and a slow bucket.
+was longer than the last. Repeating the late ones together wasn't enough: one drill still hadn't ended after 160 simulated seconds. [The cure](bugs/drill-falls-behind.md) was to settle where each pass ends before any is read. A take-over skips these passes.
 
 ## Telling a missing object from the end
 

@@ -1,14 +1,14 @@
 # drill-falls-behind
 
-**Found by** the suite `take-over-finance`. **Open.**
+**Found by** the suite `take-over-finance`. **Fixed.**
 
-**How it showed.** A drill of a running cluster hadn't ended after 390 simulated seconds, on a store that failed a tenth of its calls. Nothing is lost or changed, and a dead cluster's archive doesn't grow.
+**How it showed.** A drill of a running cluster hadn't ended after 390 simulated seconds, on a store that failed a tenth of its calls. Nothing was lost or changed. Seeds 5, 6 and 15 of the suite's first 19 failed so.
 
-**Cause.** A drill reads [in passes](../restoring-the-archive.md#a-drill-of-a-running-cluster), each up to the end of the log at its start. It takes the nodes' logs in turn, and each window waits for its slowest object. If that is slower than the cluster writes, each pass is
-longer than the last. A long reading is also more likely to be spoiled by a new leader or a split, and then starts again. A take-over of a running cluster has only the first pass before its seal, but can be slowed in the same way.
+**Cause.** A drill reads [in passes](../restoring-the-archive.md#a-drill-of-a-running-cluster), and each went to the end of the log at its own start. It took the nodes' logs in turn, and each window waited for its slowest object. If that was slower than the cluster wrote, each pass was
+longer than the last.
 
 **Tried.** Repeating a window's late reads together, and then after 0.5 s beside their first tries. Both shortened the passes, and neither bounds them. Halving the store's failures in the suite only hid it, and was taken back.
 
-**Not yet tried.** Reading all nodes' logs side by side, with a window that slides, and keeping the objects of one pass for the next.
+**Fix.** Only the passes' *ends* must come in order, and not their reading. So all the ends are listed first, one after another, and a slow pass no longer lengthens the next. Each call now repeats by itself, and all nodes' logs are read side by side through sliding windows.
 
-**Test.** `SlowDrillTest` is expected to fail. Other seeds of the `take-over` suites can fail in the same way, with `a restore has taken two minutes`.
+**Test.** `SlowDrillTest`. Every `take-over` suite also fails a restore that takes two minutes.

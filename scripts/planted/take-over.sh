@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Restoring from the archive, and the check of old disks against it.
-plant restore-reads-no-log take-over restore/Replay 'catchUp(shards, foreground::forEach, _ -> {});' '' \
+plant restore-reads-no-log take-over restore/Replay 'catchUp(shards, reach, foreground::forEach, _ -> {});' '' \
   'replay.entry() < reliedOn' false
 plant restore-acknowledges-nothing take-over restore/ArchiveRestore 'cut.acknowledge();' ''
 plant restore-outwaits-no-lease take-over restore/Succession 'store.foreground().sleep(Mark.LEASE_OVER_EVERYWHERE_MS);' ''

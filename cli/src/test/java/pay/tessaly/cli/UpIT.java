@@ -78,13 +78,13 @@ class UpIT {
         try (Tpay up = Tpay.start(folder, "up")) {
             up.await("(is serving)");
             // It is on at once, but on a busy machine a node that has just started may find the store slow.
-SmallCluster.await("every node can use it", () -> {
-    try (Tpay status = Tpay.start(folder, "archive", "status")) {
-        int exit = status.process().waitFor();
-        assertThat(status.log()).content().contains("../archive is on");
-        return exit == 0;
-    }
-});
+            SmallCluster.await("every node can use it", () -> {
+                try (Tpay status = Tpay.start(folder, "archive", "status")) {
+                    int exit = status.process().waitFor();
+                    assertThat(status.log()).content().contains("../archive is on");
+                    return exit == 0;
+                }
+            });
         }
     }
 

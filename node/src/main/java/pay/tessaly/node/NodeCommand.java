@@ -140,7 +140,9 @@ public final class NodeCommand implements Callable<Integer> {
     private void acceptLossIfNamed(LossConsent consent, Host host, View view) {
         ArchiveSetting archive = view.hasPlacement() ? ArchiveSetting.of(view.placement()) : null;
         boolean isNamed = consent.redeem(host, options.acceptedLosses);
-        if (!options.acceptedLosses.isEmpty() && archive != null && archive.stage().isComplete()) {
+        if (!options.acceptedLosses.isEmpty()
+                && archive != null
+                && archive.stage().isComplete()) {
             LOG.error(
                     "--accept-data-loss is refused while the archive is on; `tpay restore --take-over` loses nothing");
         } else if (isNamed) {

@@ -1,12 +1,9 @@
 package pay.tessaly.api.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
@@ -14,10 +11,10 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.replica.RemoteReplica;
 import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.backup.BarrierQuery;
+import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.backup.Manifest;
 import pay.tessaly.engine.metrics.LastBackup;
 import pay.tessaly.engine.query.Instruction;
@@ -35,16 +32,14 @@ public final class BackupRoutes {
 
     private BackupRoutes() {}
 
-    /** See {@link BackupBarrier} for the order. The first ledger shard gives the others their orders, so it must not be newer.
-     * Nor may a child be newer than the parent that it copies from.
-     */
+    /** See {@link BackupBarrier} and {@link CutOrder}. */
     private static void cut(Exchange exchange) {
         Placement placement = exchange.placement();
         if (placement.workingShards().stream()
                 .anyMatch(shard -> exchange.reactor().view().liveLeader(shard.id()) == Shard.NO_REPLICA_ID)) {
             throw Problem.unavailable("a shard has no leader");
         }
-        List<Shard> ledgers = placement.shards(ShardKinds.LEDGER);
+
         long id = exchange.reactor().loop().random().nextLong(Long.MAX_VALUE);
         Manifest manifest = new Manifest(exchange.reactor().loop().wallMs(), placement, new ArrayList<>());
         exchange.readAll(
@@ -56,23 +51,21 @@ public final class BackupRoutes {
                         LOG.info("the key {} began a backup", exchange.keyName());
                         answer(exchange, manifest.toBytes());
                     };
-                    ToLongFunction<Shard> tokens =
-                            shard -> holds.get(shard.index()).number();
-                    Map<Boolean, List<Shard>> isFilling = placement.shards(ShardKinds.CHECKOUT).stream()
-                            .collect(Collectors.partitioningBy(
-                                    shard -> placement.splits().isAt(shard.id(), Split.Stage.FILLING)));
-                    Runnable parents =
-                            () -> take(exchange, requireNonNull(isFilling.get(false)), tokens, manifest, done);
-                    Runnable checkouts =
-                            () -> take(exchange, requireNonNull(isFilling.get(true)), tokens, manifest, parents);
-                    Runnable otherLedgers =
-                            () -> take(exchange, ledgers.subList(1, ledgers.size()), _ -> id, manifest, checkouts);
-                    take(exchange, ledgers.subList(0, 1), _ -> id, manifest, otherLedgers);
+                    ToLongFunction<Shard> ids = shard -> shard.kind().equals(ShardKinds.CHECKOUT)
+                            ? holds.get(shard.index()).number()
+                            : id;
+                    take(exchange, CutOrder.of(placement).iterator(), ids, manifest, done);
                 });
     }
 
     private static void take(
-            Exchange exchange, List<Shard> shards, ToLongFunction<Shard> ids, Manifest manifest, Runnable then) {
+            Exchange exchange,
+            Iterator<List<Shard>> groups,
+            ToLongFunction<Shard> ids,
+            Manifest manifest,
+            Runnable done) {
+        List<Shard> shards = groups.next();
+        Runnable then = groups.hasNext() ? () -> take(exchange, groups, ids, manifest, done) : done;
         int expected = manifest.parts().size() + shards.size();
         for (Shard shard : shards) {
             long id = ids.applyAsLong(shard);

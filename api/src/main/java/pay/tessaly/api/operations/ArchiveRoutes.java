@@ -120,7 +120,7 @@ record ArchiveRoutes(ArchiveControl archive) {
 
     private static void show(@Nullable ArchiveStatus status, JsonGenerator json) {
         Stage stage = status == null ? Stage.OFF : status.setting().stage();
-json.writeStringProperty("state", Json.name(stage == Stage.CLOSED ? Stage.CLOSING : stage));
+        json.writeStringProperty("state", Json.name(stage == Stage.CLOSED ? Stage.CLOSING : stage));
         if (status != null) {
             json.writeStringProperty("url", status.setting().url())
                     .writeNumberProperty("lag_ms", status.lagMs())

@@ -50,6 +50,11 @@ final class RealForeground implements Foreground {
     }
 
     @Override
+    public void schedule(long delayMs, Runnable task) {
+        CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS).execute(task);
+    }
+
+    @Override
     public long wallMs() {
         return System.currentTimeMillis();
     }

@@ -43,9 +43,9 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
         String url = "../" + LOCAL_FOLDER;
         ArchiveReport report = report();
         boolean isThere = report.json().path("url").asString("").equals(url);
-if (report.isOff() || isThere) {
-    enable(url, isThere && isEmpty);
-}
+        if (report.isOff() || isThere) {
+            enable(url, isThere && isEmpty);
+        }
     }
 
     /** What someone has typed, as the nodes must be told it. A folder is made if its parent is on this machine. */

@@ -15,7 +15,7 @@ public record ArchiveReport(JsonNode json) {
 
     /** Whether a restore would lose nothing that was confirmed. */
     public boolean isOn() {
-        return state().equals("on") ;
+        return state().equals("on");
     }
 
     public boolean hasProblems() {
@@ -32,8 +32,7 @@ public record ArchiveReport(JsonNode json) {
             case "off" -> "There is no archive, so a restore loses all that came after the last backup.";
             case "on" ->
                 archive + " is on, and " + json.path("lag_ms").asLong() + " ms behind."
-                        + (hasProblems() ? " Payments wait for it wherever a node that can't use it leads." : "")
-                        ;
+                        + (hasProblems() ? " Payments wait for it wherever a node that can't use it leads." : "");
             default -> archive + " is being turned on, and protects nothing yet. " + stillAwaited();
         };
     }

@@ -22,18 +22,18 @@ public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segment
         /** Everything waits for the store, but what left a shard before may not be there yet. */
         CLOSING,
         /** The store has all that has ever left a shard. A restore knows that only once a stored placement says so. */
-CLOSED,
-/** A stored placement says so. */
-ON;
+        CLOSED,
+        /** A stored placement says so. */
+        ON;
 
-public boolean waits() {
-    return this == CLOSING || isComplete();
-}
+        public boolean waits() {
+            return this == CLOSING || isComplete();
+        }
 
-/** Whether the store has all that has ever left a shard. */
-public boolean isComplete() {
-    return this == CLOSED || this == ON;
-}
+        /** Whether the store has all that has ever left a shard. */
+        public boolean isComplete() {
+            return this == CLOSED || this == ON;
+        }
     }
 
     /** Null unless this cluster uploads to an archive. */

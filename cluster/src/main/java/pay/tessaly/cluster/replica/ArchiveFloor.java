@@ -14,7 +14,6 @@ import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.archive.upload.StoreCalls;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogPosition;
 

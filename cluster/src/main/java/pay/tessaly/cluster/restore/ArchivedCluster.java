@@ -1,9 +1,13 @@
 package pay.tessaly.cluster.restore;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -62,25 +66,37 @@ public final class ArchivedCluster {
         return last(Base.Name.allIn(store.list(epoch.bases(shard)), shard));
     }
 
-    /** -1 if the run has no object. */
-    long lastObjectOf(long run) {
-        for (long page : Names.numbersIn(store.list(epoch.pages(run))).reversed()) {
-            Optional<Long> last = last(Names.numbersIn(store.list(epoch.page(run, page))));
-            if (last.isPresent()) {
-                return last.get();
-            }
-        }
-        return -1;
+    List<Long> runs() {
+        return Names.numbersIn(store.list(epoch.runs()));
+    }
+
+    /** By run, the number of its last object, or -1 if it has none. */
+    Map<Long, Long> logEnds(Collection<Long> runs) {
+        Map<Long, CompletableFuture<Long>> searches = new TreeMap<>();
+        runs.forEach(run -> searches.put(
+                run,
+                store.startList(epoch.pages(run)).thenCompose(pages -> lastObjectIn(run, Names.numbersIn(pages)))));
+        Map<Long, Long> ends = new TreeMap<>();
+        searches.forEach((run, search) -> ends.put(run, store.join(search)));
+        return ends;
+    }
+
+    private CompletableFuture<Long> lastObjectIn(long run, List<Long> pages) {
+        return pages.isEmpty()
+                ? CompletableFuture.completedFuture(-1L)
+                : store.startList(epoch.page(run, pages.getLast()))
+                        .thenCompose(listing -> last(Names.numbersIn(listing))
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> lastObjectIn(run, pages.subList(0, pages.size() - 1))));
     }
 
     /** The last object of each node's log, which says what that node had noted as stored. */
     Stream<LogObject> lastObjects() {
-        return Names.numbersIn(store.list(epoch.runs())).stream().flatMap(run -> {
-            long last = lastObjectOf(run);
-            return last < 0
-                    ? Stream.empty()
-                    : store.find(new LogObject.Name(run, last).in(epoch), LogObject::read).stream();
-        });
+        List<String> last = logEnds(runs()).entrySet().stream()
+                .filter(end -> end.getValue() >= 0)
+                .map(end -> new LogObject.Name(end.getKey(), end.getValue()).in(epoch))
+                .toList();
+        return store.findAll(last, LogObject::read).stream().flatMap(Optional::stream);
     }
 
     /** Gives the segments that cover a stretch of a shard's history, in order. The first may start earlier. */

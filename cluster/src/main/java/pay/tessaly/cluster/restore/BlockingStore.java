@@ -1,13 +1,15 @@
 package pay.tessaly.cluster.restore;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.MalformedException;
@@ -16,7 +18,7 @@ import pay.tessaly.cluster.host.StoreException;
 
 /** Calls a store, waits, and repeats a call that fails or hangs. What it gives up on is a {@link RestoreException}. */
 public final class BlockingStore {
-    /** With the two waits below doubling, errors are borne for 51 s, and silence for five minutes. */
+    /** With the two waits below doubling, errors are borne for 51 s, and silence for four minutes. */
     private static final int MAX_TRIES = 9;
 
     private static final long FIRST_PAUSE_MS = 100;
@@ -35,17 +37,27 @@ public final class BlockingStore {
     }
 
     List<String> list(String folder) {
-        return callAll(List.of(folder), store::list).getFirst();
+        return join(startList(folder));
+    }
+
+    CompletableFuture<List<String>> startList(String folder) {
+        return new Call<>(() -> store.list(folder)).start();
     }
 
     /** Any copy that is there already counts. */
     void putIfAbsent(String name, Encodable content) {
         byte[] bytes = content.toBytes();
-        var _ = callAll(List.of(name), each -> store.putIfAbsent(each, bytes));
+        var _ = join(new Call<>(() -> store.putIfAbsent(name, bytes)).start());
     }
 
     <T> Optional<T> find(String name, Function<Decoder, T> form) {
-        return findAll(List.of(name), form).getFirst();
+        return join(startFind(name, form));
+    }
+
+    <T> CompletableFuture<Optional<T>> startFind(String name, Function<Decoder, T> form) {
+        return new Call<>(() -> store.get(name))
+                .start()
+                .thenApply(found -> found.map(bytes -> decode(name, bytes, form)));
     }
 
     <T> T get(String name, Function<Decoder, T> form) {
@@ -54,10 +66,9 @@ public final class BlockingStore {
 
     /** Fetches them side by side. */
     <T> List<Optional<T>> findAll(List<String> names, Function<Decoder, T> form) {
-        List<Optional<byte[]>> fetched = callAll(names, store::get);
-        return IntStream.range(0, names.size())
-                .mapToObj(at -> fetched.get(at).map(bytes -> decode(names.get(at), bytes, form)))
-                .toList();
+        List<CompletableFuture<Optional<T>>> calls =
+                names.stream().map(name -> startFind(name, form)).toList();
+        return calls.stream().map(this::join).toList();
     }
 
     private static <T> T decode(String name, byte[] bytes, Function<Decoder, T> form) {
@@ -72,59 +83,59 @@ public final class BlockingStore {
         return RestoreException.incomplete("the object " + name + " is missing from the archive");
     }
 
-    private <T> List<T> callAll(List<String> names, Function<String, CompletableFuture<T>> request) {
-        List<Call<T>> calls = names.stream()
-                .map(name -> new Call<>(() -> request.apply(name)))
-                .toList();
-        List<Call<T>> open = calls;
-        for (int tries = 0; !open.isEmpty(); tries++) {
-            if (tries == MAX_TRIES) {
-                throw new RestoreException(open.getFirst().problem);
-            }
-            foreground.await(
-                    CompletableFuture.allOf(open.stream().map(Call::send).toArray(CompletableFuture<?>[]::new)),
-                    FIRST_LIMIT_MS << tries);
-            foreground.await(
-                    CompletableFuture.allOf(
-                            open.stream().map(call -> call.result).toArray(CompletableFuture<?>[]::new)),
-                    FIRST_PAUSE_MS << tries);
-            open = open.stream().filter(call -> !call.result.isDone()).toList();
+    <T> T join(CompletableFuture<T> call) {
+        while (!call.isDone()) {
+            foreground.await(call, FIRST_LIMIT_MS);
         }
-        return calls.stream().map(Call::value).toList();
+        if (call.isCompletedExceptionally()) {
+            throw call.exceptionNow() instanceof RestoreException known
+                    ? known
+                    : new RestoreException(String.valueOf(
+                            StoreException.behind(call.exceptionNow()).getMessage()));
+        }
+        return call.join();
     }
 
-    /** A try that is late goes on beside the next, and the first to succeed counts. */
-    private static final class Call<T> {
-        final CompletableFuture<T> result = new CompletableFuture<>();
-        volatile String problem = "the archive's store doesn't answer";
+    /** It repeats by itself, so no call waits for another's tries. A late try goes on beside the next, and the first to succeed counts. */
+    private final class Call<T> {
+        private final CompletableFuture<T> result = new CompletableFuture<>();
+        private final AtomicInteger tries = new AtomicInteger();
         private final Supplier<CompletableFuture<T>> request;
+        private volatile String problem = "the archive's store doesn't answer";
 
         Call(Supplier<CompletableFuture<T>> request) {
             this.request = request;
         }
 
-        /** The future ends with this try, or with the call. */
-        CompletableFuture<?> send() {
-            return CompletableFuture.anyOf(result, request.get().whenComplete(this::take));
+        CompletableFuture<T> start() {
+            send(0);
+            return result;
         }
 
-        private void take(T value, @Nullable Throwable failure) {
-            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-            if (cause == null) {
-                result.complete(value);
-            } else if (cause instanceof StoreException known && known.kind() == StoreException.Kind.UNAVAILABLE) {
-                problem = String.valueOf(known.getMessage());
-            } else {
-                result.completeExceptionally(cause);
+        private void send(int triesBefore) {
+            if (result.isDone() || !tries.compareAndSet(triesBefore, triesBefore + 1)) {
+                return;
             }
-        }
-
-        T value() {
-            if (result.isCompletedExceptionally()) {
-                throw new RestoreException(String.valueOf(
-                        StoreException.behind(result.exceptionNow()).getMessage()));
+            if (triesBefore == MAX_TRIES) {
+                result.completeExceptionally(new RestoreException(problem));
+                return;
             }
-            return result.join();
+            // A timer mustn't keep a fetched object in memory.
+            AtomicReference<Runnable> next = new AtomicReference<>(() -> send(triesBefore + 1));
+            var _ = result.thenRun(() -> next.set(() -> {}));
+            Runnable repeat = () -> requireNonNull(next.get()).run();
+            foreground.schedule(FIRST_LIMIT_MS << triesBefore, repeat);
+            var _ = request.get().whenComplete((value, failure) -> {
+                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                if (cause == null) {
+                    result.complete(value);
+                } else if (cause instanceof StoreException known && known.kind() == StoreException.Kind.UNAVAILABLE) {
+                    problem = String.valueOf(known.getMessage());
+                    foreground.schedule(FIRST_PAUSE_MS << triesBefore, repeat);
+                } else {
+                    result.completeExceptionally(cause);
+                }
+            });
         }
     }
 }

@@ -12,6 +12,9 @@ public interface Foreground {
     /** Side by side, if there are threads for it. It returns, or throws, only once no action is running. */
     <T> void forEach(List<T> items, Consumer<T> action);
 
+    /** Runs a short task on any thread, whatever the command is doing by then. */
+    void schedule(long delayMs, Runnable task);
+
     long wallMs();
 
     default void sleep(long durationMs) {

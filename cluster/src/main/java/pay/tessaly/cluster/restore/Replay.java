@@ -3,15 +3,17 @@ package pay.tessaly.cluster.restore;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.function.IntToLongFunction;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.Placement;
@@ -21,8 +23,16 @@ import pay.tessaly.cluster.statemachine.StateMachine;
 
 /** Replays an archived cluster's shards, each from its newest base, through the log of the node that wrote that. */
 public final class Replay<M extends StateMachine> implements AutoCloseable {
-    /** How many log objects are fetched at once, and held in memory. */
+    /** How many log objects are fetched at once, over all nodes' logs. */
     private static final int WINDOW = 192;
+
+    /**
+     * How far a reading goes.
+     *
+     * @param lastObjects by run
+     * @param lastEntry by shard
+     */
+    public record Reach(Map<Long, Long> lastObjects, IntToLongFunction lastEntry) {}
 
     private final ArchivedCluster cluster;
     private final Placement placement;
@@ -65,8 +75,20 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
             last.counted()
                     .forEach(each -> reliedOn.merge(each.shard(), each.entry().index(), Math::max));
         });
-        foreground.forEach(shards, ShardReplay::load);
-        catchUp(shards, foreground::forEach, _ -> {});
+        Map<Integer, Base.Name> bases = new ConcurrentSkipListMap<>();
+        foreground.forEach(shards, replay -> {
+            int id = replay.shard().id();
+            cluster.newestBase(id).ifPresent(base -> bases.put(id, base));
+            replay.start(bases.get(id));
+        });
+        Reach reach = present();
+        for (Base.Name base : bases.values()) {
+            if (reach.lastObjects.getOrDefault(base.log().run(), -1L)
+                    < base.log().number()) {
+                throw BlockingStore.missing(base.log().in(cluster.epoch()));
+            }
+        }
+        catchUp(shards, reach, foreground::forEach, _ -> {});
         foreground.forEach(shards, ShardReplay::save);
         shards.forEach(replay ->
                 requireWhole(replay, reliedOn.getOrDefault(replay.shard().id(), 0L)));
@@ -90,21 +112,25 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
         }
     }
 
+    /** As far as the archive goes just now. */
+    public Reach present() {
+        return new Reach(cluster.logEnds(byRun(shards).keySet()), _ -> Long.MAX_VALUE);
+    }
+
     /**
-     * Applies what a running cluster has added to these shards' logs meanwhile, one shard at a time.
+     * Applies more of these shards' logs, one shard at a time.
      *
      * @param afterEntry is called after each entry
      */
-    public void catchUp(List<ShardReplay<M>> some, Consumer<ShardReplay<M>> afterEntry) {
-        catchUp(some, List::forEach, afterEntry);
+    public void catchUp(List<ShardReplay<M>> some, Reach reach, Consumer<ShardReplay<M>> afterEntry) {
+        catchUp(some, reach, List::forEach, afterEntry);
     }
 
     private interface Threads<T> {
         void forEach(List<T> items, Consumer<T> action);
     }
 
-    private void catchUp(
-            List<ShardReplay<M>> some, Threads<ShardReplay<M>> threads, Consumer<ShardReplay<M>> afterEntry) {
+    private Map<Long, List<ShardReplay<M>>> byRun(List<ShardReplay<M>> some) {
         Map<Long, List<ShardReplay<M>>> byRun = new LinkedHashMap<>();
         for (ShardReplay<M> replay : some) {
             LogObject.Name next = replay.nextObject();
@@ -112,45 +138,50 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
                 byRun.computeIfAbsent(next.run(), _ -> new ArrayList<>()).add(replay);
             }
         }
-        byRun.forEach((run, readers) -> {
-            long last = cluster.lastObjectOf(run);
-            long number = readers.stream()
-                    .mapToLong(replay -> requireNonNull(replay.nextObject()).number())
-                    .min()
-                    .orElseThrow();
-            for (boolean isUnbroken = true; isUnbroken && number <= last; ) {
-                long wanted = Math.min(WINDOW, last + 1 - number);
-                List<LogObject> objects = fetch(run, number, wanted);
-                isUnbroken = objects.size() == wanted;
-                number += objects.size();
-                var next = new LogObject.Name(run, number);
-                threads.forEach(readers, replay -> {
-                    apply(objects, replay, afterEntry);
-                    replay.reached(next);
-                });
-            }
-        });
+        return byRun;
     }
 
-    private void apply(List<LogObject> objects, ShardReplay<M> replay, Consumer<ShardReplay<M>> afterEntry) {
+    /** The nodes write their logs side by side, so they are read side by side. */
+    private void catchUp(
+            List<ShardReplay<M>> some,
+            Reach reach,
+            Threads<ShardReplay<M>> threads,
+            Consumer<ShardReplay<M>> afterEntry) {
+        Map<Long, List<ShardReplay<M>>> byRun = byRun(some);
+        Map<LogReader, List<ShardReplay<M>>> logs = new LinkedHashMap<>();
+        byRun.forEach((run, readers) -> {
+            LogObject.Name first = readers.stream()
+                    .map(replay -> requireNonNull(replay.nextObject()))
+                    .min(Comparator.comparingLong(LogObject.Name::number))
+                    .orElseThrow();
+            long last = reach.lastObjects.getOrDefault(run, -1L);
+            logs.put(new LogReader(cluster, first, last, Math.ceilDiv(WINDOW, byRun.size())), readers);
+        });
+        while (!logs.isEmpty()) {
+            logs.forEach((log, readers) -> {
+                List<LogObject> objects = log.take();
+                threads.forEach(readers, replay -> {
+                    apply(
+                            objects,
+                            replay,
+                            reach.lastEntry.applyAsLong(replay.shard().id()),
+                            afterEntry);
+                    replay.reached(log.next());
+                });
+            });
+            logs.keySet().removeIf(LogReader::isAtEnd);
+        }
+    }
+
+    private void apply(
+            List<LogObject> objects, ShardReplay<M> replay, long lastEntry, Consumer<ShardReplay<M>> afterEntry) {
         for (LogObject object : objects) {
             for (LogObject.Entry entry : object.entries()) {
-                if (entry.shard() == replay.shard().id() && replay.apply(entry)) {
+                if (entry.shard() == replay.shard().id() && replay.entry() < lastEntry && replay.apply(entry)) {
                     afterEntry.accept(replay);
                 }
             }
         }
-    }
-
-    /** As far as the first that is missing. */
-    private List<LogObject> fetch(long run, long first, long count) {
-        List<String> names = LongStream.range(first, first + count)
-                .mapToObj(number -> new LogObject.Name(run, number).in(cluster.epoch()))
-                .toList();
-        return cluster.store().findAll(names, LogObject::read).stream()
-                .takeWhile(Optional::isPresent)
-                .map(Optional::orElseThrow)
-                .toList();
     }
 
     @Override

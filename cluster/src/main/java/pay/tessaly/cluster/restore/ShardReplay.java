@@ -2,7 +2,6 @@ package pay.tessaly.cluster.restore;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -75,16 +74,12 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         return nextObject;
     }
 
-    /** Takes the newest base, unless the saved replay has passed it in the same log. */
-    void load() {
-        Optional<Base.Name> newest = cluster.newestBase(shard.id());
-        if (newest.isEmpty()) {
+    /** Takes this base, unless the saved replay has passed it in the same log. */
+    void start(Base.@Nullable Name base) {
+        if (base == null) {
             open(ShardFiles.START);
-        } else if (cluster.lastObjectOf(newest.get().log().run())
-                < newest.get().log().number()) {
-            throw BlockingStore.missing(newest.get().log().in(cluster.epoch()));
-        } else if (!loadSaved(newest.get())) {
-            load(newest.get());
+        } else if (!loadSaved(base)) {
+            load(base);
         }
     }
 

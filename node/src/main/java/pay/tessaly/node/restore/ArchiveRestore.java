@@ -110,7 +110,7 @@ public final class ArchiveRestore {
             Map<Integer, Long> historyEnds = new HashMap<>();
             replay.shards().forEach(shard -> historyEnds.put(shard.shard().id(), shard.historyEnd()));
             if (mayBeRunning) {
-                cut.align();
+                cut.align(replay::present);
                 requireSameSplits(placement);
             }
             cut.check();

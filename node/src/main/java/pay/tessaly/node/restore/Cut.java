@@ -1,6 +1,9 @@
 package pay.tessaly.node.restore;
 
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Placement;
@@ -9,6 +12,7 @@ import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.restore.Replay;
 import pay.tessaly.cluster.restore.RestoreException;
 import pay.tessaly.cluster.restore.ShardReplay;
+import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitState;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -44,20 +48,24 @@ final class Cut {
     }
 
     /**
-     * A running cluster's archive can't be read at one moment. So the shards are read on in the order in which a backup takes
-     * them: the first ledger shard, the others, the children that are filling, and then the rest. What the outboxes would drop
-     * meanwhile is posted here first.
+     * A running cluster's archive can't be read at one moment. So the shards are read on in the {@link CutOrder}, and what the
+     * outboxes would drop meanwhile is posted here first. Where each group ends is settled before any is read, or a slow reading
+     * would lengthen the next.
      */
-    void align() {
-        replay.catchUp(ledgers.subList(0, 1), _ -> {});
-        replay.catchUp(ledgers.subList(1, ledgers.size()), _ -> {});
-        checkouts.forEach(this::postOwed);
-        List<ShardReplay<OfflineShard>> children = checkouts.stream()
-                .filter(checkout -> placement.splits().isAt(checkout.shard().id(), Split.Stage.FILLING))
+    void align(Supplier<Replay.Reach> nextReach) {
+        List<List<Shard>> groups = CutOrder.of(placement).stream()
+                .filter(group -> !group.isEmpty())
                 .toList();
-        replay.catchUp(children, this::postOwed);
-        replay.catchUp(
-                checkouts.stream().filter(each -> !children.contains(each)).toList(), this::postOwed);
+        Iterator<Replay.Reach> reaches =
+                groups.stream().map(_ -> nextReach.get()).toList().iterator();
+        for (List<Shard> group : groups) {
+            List<ShardReplay<OfflineShard>> shards =
+                    group.stream().map(Shard::id).map(replay::shard).toList();
+            Consumer<ShardReplay<OfflineShard>> post =
+                    group.getFirst().kind().equals(ShardKinds.CHECKOUT) ? this::postOwed : _ -> {};
+            checkouts.forEach(post);
+            replay.catchUp(shards, reaches.next(), post);
+        }
     }
 
     private void postOwed(ShardReplay<OfflineShard> checkout) {

@@ -77,22 +77,22 @@ public final class ArchiveControl {
         }
         sweep(uplink);
         Placement read = reactor.view().newest();
-ArchiveSetting setting = ArchiveSetting.of(read);
-if (setting == null || stepping) {
-    return;
-}
-switch (setting.stage()) {
-    case COPYING, CLOSING -> {
-        stepping = true;
-        survey(read, status -> step(read, status));
-    }
-    case CLOSED -> {
-        if (uplink.hasRecorded(setting)) {
-            move(read, setting, Stage.ON);
+        ArchiveSetting setting = ArchiveSetting.of(read);
+        if (setting == null || stepping) {
+            return;
         }
-    }
-    case OFF, ON -> {}
-}
+        switch (setting.stage()) {
+            case COPYING, CLOSING -> {
+                stepping = true;
+                survey(read, status -> step(read, status));
+            }
+            case CLOSED -> {
+                if (uplink.hasRecorded(setting)) {
+                    move(read, setting, Stage.ON);
+                }
+            }
+            case OFF, ON -> {}
+        }
     }
 
     private void sweep(Uplink uplink) {
@@ -117,12 +117,12 @@ switch (setting.stage()) {
             return;
         }
         move(read, well, well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.CLOSED);
-}
+    }
 
-private void move(Placement read, ArchiveSetting from, Stage to) {
-stepping = true;
-ArchiveSetting next = from.at(to);
-LOG.info("the archive at {} goes from {} to {}", from.url(), from.stage(), to);
+    private void move(Placement read, ArchiveSetting from, Stage to) {
+        stepping = true;
+        ArchiveSetting next = from.at(to);
+        LOG.info("the archive at {} goes from {} to {}", from.url(), from.stage(), to);
         var change = new DirectoryCommand.Revise(
                 loop.random().nextLong(),
                 ArchiveSetting.NAME,

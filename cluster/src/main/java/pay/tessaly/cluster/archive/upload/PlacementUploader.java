@@ -56,7 +56,7 @@ final class PlacementUploader implements Uploader {
                     new StoredPlacement(loop.wallMs(), applied, now).toBytes(),
                     () -> {
                         uploaded = now;
-uplink.noteStored(now);
+                        uplink.noteStored(now);
                         uplink.log.notePlacement(now.version());
                         busy = false;
                         examined = NOTHING;

@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.archive.upload;
 
-import pay.tessaly.cluster.placement.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +11,7 @@ import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /** What the leaders on one node share to write one epoch of the archive. Any reactor may use it. */
@@ -45,7 +45,7 @@ public final class Uplink {
     private final String probe;
     private volatile ArchiveSetting setting;
     private volatile @Nullable ArchiveSetting recorded;
-private volatile @Nullable Failure lastFailure;
+    private volatile @Nullable Failure lastFailure;
     private volatile boolean closed;
 
     Uplink(Host host, Reactor first, ArchiveSetting setting, long run) {
@@ -88,15 +88,15 @@ private volatile @Nullable Failure lastFailure;
     }
 
     void noteStored(Placement placement) {
-    recorded = ArchiveSetting.of(placement);
-}
+        recorded = ArchiveSetting.of(placement);
+    }
 
-/** Whether this node has stored a placement with that setting. */
-public boolean hasRecorded(ArchiveSetting which) {
-    return which.equals(recorded);
-}
+    /** Whether this node has stored a placement with that setting. */
+    public boolean hasRecorded(ArchiveSetting which) {
+        return which.equals(recorded);
+    }
 
-void close() {
+    void close() {
         closed = true;
     }
 

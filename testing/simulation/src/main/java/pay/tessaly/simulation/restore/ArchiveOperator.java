@@ -108,6 +108,11 @@ public final class ArchiveOperator implements Foreground {
     }
 
     @Override
+    public void schedule(long delayMs, Runnable task) {
+        time.afterMs(delayMs, task);
+    }
+
+    @Override
     public long wallMs() {
         return Timeline.EPOCH_MS + time.nowMs();
     }

@@ -79,8 +79,7 @@ public final class Enabling implements Scenario {
     }
 
     private void onStatus(Reply reply) {
-        if (reply.body().path("state").asString("").equals("on")
-                ) {
+        if (reply.body().path("state").asString("").equals("on")) {
             open = "";
         } else {
             open = "the archive isn't on: " + reply;

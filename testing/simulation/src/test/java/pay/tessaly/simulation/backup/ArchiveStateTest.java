@@ -1,12 +1,16 @@
 package pay.tessaly.simulation.backup;
 
-import pay.tessaly.simulation.restore.ArchiveOperator;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.MemoryStore;
-import org.junit.jupiter.api.Test;
 import pay.tessaly.simulation.world.World;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The state {@code on} means that a restore would lose nothing, whoever leads. */
 class ArchiveStateTest {
     private final Shop shop = new Shop();
@@ -15,9 +19,14 @@ class ArchiveStateTest {
     @Test
     void itIsOnOnlyOnceTheStoreSaysSoAndStaysOnWhileLeadersChange() {
         shop.sell("c", "a");
-        Runnable mend = world.store().refuseWrites(name -> name.contains("/placement/") && isComplete());
+
         shop.call("PUT", Enabling.PATH, "{\"url\": \"" + MemoryStore.URL + "\"}");
-        assertThat(world.time().passUntil(this::isComplete, 30_000)).isTrue();
+        Placement closing = await(ArchiveSetting.Stage.CLOSING);
+        Names.Epoch epoch = new Names(closing.clusterId()).epoch(1);
+        Runnable mend = world.store()
+                .refuseWrites(name ->
+                        name.startsWith(epoch.placements()) && name.compareTo(epoch.placement(closing.version())) > 0);
+        await(ArchiveSetting.Stage.CLOSED);
         world.time().passMs(5000);
         assertThat(state()).isEqualTo("closing");
 
@@ -33,8 +42,16 @@ class ArchiveStateTest {
         assertThat(shop.payable("a")).isEqualTo(1000);
     }
 
-    private boolean isComplete() {
-        return world.placement().map(ArchiveSetting::of).filter(setting -> setting.stage().isComplete()).isPresent();
+    private Placement await(ArchiveSetting.Stage stage) {
+        assertThat(world.time()
+                        .passUntil(
+                                () -> world.placement()
+                                        .map(ArchiveSetting::of)
+                                        .filter(setting -> setting.stage() == stage)
+                                        .isPresent(),
+                                30_000))
+                .isTrue();
+        return world.placement().orElseThrow();
     }
 
     private String state() {

@@ -3,7 +3,6 @@ package pay.tessaly.simulation.backup;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.store.Enabling;
@@ -12,7 +11,6 @@ import pay.tessaly.simulation.world.World;
 
 class SlowDrillTest {
     @Test
-    @ExpectedToFail(value = "drill-falls-behind", withExceptions = AssertionError.class)
     void aDrillCatchesUpWithABusyClusterOnAFailingStore() {
         World world = new Shop(6, 6, 6).world;
         Timeline time = world.time();

@@ -1,0 +1,29 @@
+package pay.tessaly.engine.backup;
+
+import java.util.List;
+import java.util.function.Predicate;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.engine.shard.ShardKinds;
+
+/**
+ * The order in which a running cluster's shards are copied, so that none rests on what another's copy lacks. The first ledger
+ * shard notes what the others have done, a child copies from its parent, and the ledger posts what the checkout shards make. So
+ * none of those may be newer than its source.
+ */
+public final class CutOrder {
+    private CutOrder() {}
+
+    /** Each group is copied after the one before. A group may be empty. */
+    public static List<List<Shard>> of(Placement placement) {
+        List<Shard> ledgers = placement.shards(ShardKinds.LEDGER);
+        List<Shard> checkouts = placement.shards(ShardKinds.CHECKOUT);
+        Predicate<Shard> isFilling = shard -> placement.splits().isAt(shard.id(), Split.Stage.FILLING);
+        return List.of(
+                ledgers.subList(0, 1),
+                ledgers.subList(1, ledgers.size()),
+                checkouts.stream().filter(isFilling).toList(),
+                checkouts.stream().filter(isFilling.negate()).toList());
+    }
+}
