@@ -26,7 +26,7 @@ plant split-matches-again split-books reconcile/WaitingRecords 'positions.firstF
 
 # The child's replicas, and backups.
 plant split-child-halts split-story replica/Voter '!placement.splits().isNew(shardId)' true
-plant split-parent-copied-first split-backups backup/BackupRoutes 'isFilling.get(false)' 'isFilling.get(Boolean.TRUE)' 'isFilling.get(true)' 'isFilling.get(false)'
+plant split-parent-copied-first split-backups backup/CutOrder 'shard -> placement.splits()' 'shard -> !placement.splits()'
 plant split-backup-lacks-child split-unheard backup/BarrierQuery 'shard >= from' false
 plant coverage-unchecked split-lists part/ShardLeader '!Coverage.read(query).holdsAt(shard, state.ownership())' 'Coverage.read(query) == null'
 plant filling-child-exhausted split-lists reconcile/NewestFirst ' && !all.isFilling(shards.get(shard))' ''
