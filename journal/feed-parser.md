@@ -7,6 +7,7 @@ One decision also rested on a regular expression over the parser's own error tex
 **Choice.** FastCSV parses each page, and the gateway is asked for the facts that the page lacks.
 
 - A false or a swallowed row puts the next `seq` out of order, unless it is in the last record. So that record is asked for alone, and vouches for the page. If it differs, the reader steps back until one agrees.
+- Two texts can hide a row and imitate it. Two lines then start with its `seq`, so it and the row before it are asked for alone too.
 - A row that spoils its page is read alone, so HTTP frames it. The page size then starts again at 1 and doubles. Halving from 10,000 would cost 14 requests and megabytes for each bad row.
 - A record with too many or too few cells doesn't spoil its page. It is an `unknown_row`.
 - A short page is the end only if it is empty, or the gateway has served a longer one.
@@ -22,7 +23,9 @@ One decision also rested on a regular expression over the parser's own error tex
 | Start each page at the last known row, which must be there | It would also catch an adapter that keeps answering with the header alone. But a page that is read ahead has no such row, and a cut after it still passes |
 | **The next poll is the second witness** | It takes no further request. The end counts as of the earlier of two answers, which makes the feed's word a second older |
 
-Two cut answers in a row, each with a length, still pass for the end until the next whole one. So does an adapter that serves only the header for a while, which nothing tells from a feed that lags.
+That wasn't enough: [a fault that lasts](bugs/lasting-cut-passes-for-the-end.md) cuts both answers. So the end also needs a **probe**, which asks for one later row alone and must find none.
+On a busy feed the next row is always there by then, so the probe aims ahead, twice as far each time, and starts from three quarters of its last distance. It proves that the feed had at most so many rows when it was sent, and counts once they are read.
+Starting each probe from 0 and going four times as far left the end 6.6 s old at 90,000 rows a second and 550 ms a request, where the test allows 5.
 
 ## Figures
 

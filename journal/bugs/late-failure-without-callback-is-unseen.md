@@ -11,6 +11,7 @@ The simulator writes it, a settlement file may have it, and `check-gateway` look
 
 The profile says whether an adapter writes these rows: `failure_rows`, which is false unless it is given. Without it the status has `"covers_late_failures": false`, and `reconcile` and the console say that late failures aren't covered.
 `check-gateway` fails an adapter that promises the rows and lacks one, and calls one that doesn't promise them `limited`.
+Its last line, which at first still read "Reconciled.", is "Reconciled, apart from late failures." The console says only that the totals match, and no JSON has `reconciled` without `covers_late_failures`.
 The exit status of `reconcile` doesn't change. The protocol's least feed has no such rows, so a status of 1 would last for ever with every plain adapter, and would hide the real breaks.
 
 **What stays is a limit of the gateway,** and is among the guarantees' assumptions. With an adapter that writes no such row, a lost callback still goes unseen. The only other sign is a read of that very operation, or of a capture's authorization, and the protocol sets no time after which one can't fail.

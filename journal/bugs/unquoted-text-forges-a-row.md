@@ -8,8 +8,9 @@
 
 **Fix.** No rule on the page's bytes can tell. So [every page's last row is asked for alone](../feed-parser.md), and a row that the gateway doesn't give that way is none. The text's own row becomes an `unknown_row`.
 
-**What stays.** In the middle of a page, an adapter that quotes nothing could have one text open a quote that swallows a row, and another close it and imitate that row. That page is valid CSV with every `seq` in turn.
+**Two texts together.** In the middle of a page, one text could open a quote that swallows a row, and another close it and imitate that row. That page is valid CSV with every `seq` in turn, and its last row is true.
+But the true row's line is still in the bytes, so two lines start with its `seq`. Such a row and the one before it are now asked for alone as well.
 
-**Cost.** One small request for each page with rows.
+**Cost.** One small request for each page with rows, and two for each text that imitates a row of its page. That includes a text that is rightly quoted, whose page has the same bytes.
 
-**Test.** `FeedReadingTest.noRowComesFromTheLastRowsUnquotedText`, and the fuzz test `noTextStopsTheFeedOrHidesARowOrChangesItsMoney`, which now puts such texts in the last row too.
+**Test.** `FeedReadingTest.noRowComesFromTheLastRowsUnquotedText`, and the fuzz test `noTextStopsTheFeedOrHidesARowOrChangesItsMoney`, which now puts such texts in the last row too. `ForgedRowsTest` has the texts that work together.

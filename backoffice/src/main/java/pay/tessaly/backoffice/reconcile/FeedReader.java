@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -50,7 +49,6 @@ final class FeedReader {
     /** A page of unusually long texts is taken in several chunks, so that each fits into an answer. */
     private static final int MAX_CHUNK_CHARS = 2_500_000;
 
-    private static final int KEPT_ENDS = 256;
     private static final long UNUSED_PAGE_MS = 15_000;
 
     private static final int MAX_PAGES_AHEAD = 64;
@@ -68,24 +66,37 @@ final class FeedReader {
     /** Consecutive rows, by the id of the shard that they concern, and the net of them all. */
     private record Chunk(long lastSeq, Map<Integer, byte[]> byShard, Sums net) {}
 
-    /** An answer to a read at this time showed no row after this one. */
-    private record End(long lastSeq, long askedMs) {}
-
     /** The rows from a multiple of the page size on. The feed's last page fills up over several reads. */
     private static final class Page {
+        /** Those of the feed that it was asked of, which may have been forgotten when its answer comes. */
+        final FeedEnds ends;
+
         final long fullSeq;
         final List<Chunk> chunks = new ArrayList<>();
         long lastSeq;
         long dueMs = Long.MIN_VALUE;
         long usedMs;
         long bytes;
+        long newRows;
+        boolean needsProbe;
+
+        /** Until a shard has come to it, it may lie far beyond the feed's end. */
+        boolean isReached;
 
         /** If its last read reached the feed's end, a time at which the feed is known to have had no more. */
         long endMs = Matching.NEVER;
 
-        Page(long number) {
+        Page(long number, FeedEnds ends) {
+            this.ends = ends;
             lastSeq = number * PAGE_ROWS;
             fullSeq = lastSeq + PAGE_ROWS;
+        }
+
+        void probeIfDue() {
+            if (needsProbe && isReached) {
+                needsProbe = false;
+                ends.probeAfter(lastSeq, newRows);
+            }
         }
     }
 
@@ -97,7 +108,7 @@ final class FeedReader {
     /** The earliest go first, so that shards that are behind join the others, and one reading serves them all. */
     private final TreeSet<Long> wantedPages = new TreeSet<>();
 
-    private final ArrayDeque<End> ends = new ArrayDeque<>();
+    private FeedEnds ends;
     private @Nullable String feed;
     private @Nullable String lastMark;
     private long lastMarkMs;
@@ -112,6 +123,7 @@ final class FeedReader {
         this.sorter = sorter;
         this.reactor = reactor;
         this.settlements = settlements;
+        ends = new FeedEnds(settlements, reactor.loop());
     }
 
     FeedSlice slice(int shard, long afterSeq) {
@@ -133,8 +145,12 @@ final class FeedReader {
                 reached[0] = chunk.lastSeq;
             }
         });
-        boolean atEnd = page.endMs != Matching.NEVER && reached[0] >= page.lastSeq;
-        return rows.build(feed, reached[0], atEnd ? nowMs - page.endMs : FeedSlice.NOT_AT_END, problem);
+        long endMs = reached[0] >= page.lastSeq ? Math.min(page.endMs, ends.probedMs(page.lastSeq)) : Matching.NEVER;
+        return rows.build(
+                feed,
+                reached[0],
+                endMs == Matching.NEVER ? FeedSlice.NOT_AT_END : nowMs - endMs,
+                problem.isEmpty() ? ends.problem() : problem);
     }
 
     /**
@@ -172,6 +188,8 @@ final class FeedReader {
             }
             seq = Math.max(seq, page.lastSeq);
         } while (seq == page.fullSeq && wantsMore.getAsBoolean());
+        page.isReached = true;
+        page.probeIfDue();
         for (int ahead = 0; ahead < pagesAhead; ahead++) {
             wantedPages.add(seq / PAGE_ROWS + ahead);
         }
@@ -226,13 +244,13 @@ final class FeedReader {
     void forgetPages() {
         pages.clear();
         wantedPages.clear();
-        ends.clear();
+        ends = new FeedEnds(settlements, reactor.loop());
     }
 
     private Page page(long number) {
         Page page = pages.getAndMoveToLast(number);
         if (page == null) {
-            page = new Page(number);
+            page = new Page(number, ends);
             pages.put(number, page);
         }
         page.usedMs = reactor.loop().nowMs();
@@ -373,6 +391,7 @@ final class FeedReader {
             pagesAhead = Math.max(1, pagesAhead - 1);
         }
         if (chunk.lastSeq > page.lastSeq) {
+
             page.chunks.add(chunk);
             page.bytes += chunk.byShard.values().stream()
                     .mapToLong(rows -> rows.length)
@@ -382,28 +401,14 @@ final class FeedReader {
                 bytes -= pages.removeFirst().bytes;
             }
         }
+        page.newRows = chunk.lastSeq - page.lastSeq;
         page.lastSeq = chunk.lastSeq;
         boolean showsEnd = isFinished && page.lastSeq < page.fullSeq;
-        page.endMs = showsEnd ? confirm(new End(page.lastSeq, askedMs)) : Matching.NEVER;
+        page.endMs = showsEnd ? page.ends.noteShortPage(page.lastSeq, askedMs) : Matching.NEVER;
         page.dueMs = showsEnd && page.endMs == Matching.NEVER ? askedMs : askedMs + POLL_MS;
+        page.needsProbe = showsEnd;
+        page.probeIfDue();
         onSuccess();
-    }
-
-    /**
-     * A proxy can cut a page between two rows and give it a length. So the feed's end counts once two answers have shown it, and as of
-     * the earlier. Returns that time. A second request for each answer wouldn't do, since a busy feed has another end by then.
-     */
-    private long confirm(End shown) {
-        long otherMs = ends.stream()
-                .filter(other -> other.lastSeq <= shown.lastSeq)
-                .mapToLong(End::askedMs)
-                .max()
-                .orElse(Matching.NEVER);
-        ends.add(shown);
-        if (ends.size() > KEPT_ENDS) {
-            ends.remove();
-        }
-        return Math.min(otherMs, shown.askedMs);
     }
 
     private void fail(Page page, String why) {

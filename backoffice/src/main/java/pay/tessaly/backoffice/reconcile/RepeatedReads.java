@@ -1,6 +1,7 @@
 package pay.tessaly.backoffice.reconcile;
 
 import java.util.Iterator;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.gateway.Settlements;
@@ -26,9 +27,13 @@ final class RepeatedReads implements Settlements {
 
     @Override
     public void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
-        Read read = new Read(afterSeq, limit, then, failed);
-        read.send();
-        loop.schedule(REPEAT_AFTER_MS, read::repeat);
+        new Read<Iterator<Row>>((taker, onFailure) -> feed.read(afterSeq, limit, taker, onFailure), then, failed)
+                .start();
+    }
+
+    @Override
+    public void probe(long seq, Consumer<Boolean> then, Consumer<String> failed) {
+        new Read<Boolean>((taker, onFailure) -> feed.probe(seq, taker, onFailure), then, failed).start();
     }
 
     @Override
@@ -36,22 +41,25 @@ final class RepeatedReads implements Settlements {
         feed.readReference(operation, then, failed);
     }
 
-    private final class Read {
-        private final long afterSeq;
-        private final int limit;
-        private final Consumer<Iterator<Row>> then;
+    private final class Read<T> {
+        private final BiConsumer<Consumer<T>, Consumer<String>> request;
+        private final Consumer<T> then;
         private final Consumer<String> failed;
         private boolean over;
 
-        Read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
-            this.afterSeq = afterSeq;
-            this.limit = limit;
+        Read(BiConsumer<Consumer<T>, Consumer<String>> request, Consumer<T> then, Consumer<String> failed) {
+            this.request = request;
             this.then = then;
             this.failed = failed;
         }
 
+        void start() {
+            send();
+            loop.schedule(REPEAT_AFTER_MS, this::repeat);
+        }
+
         void send() {
-            feed.read(afterSeq, limit, rows -> end(() -> then.accept(rows)), why -> end(() -> failed.accept(why)));
+            request.accept(answer -> end(() -> then.accept(answer)), why -> end(() -> failed.accept(why)));
         }
 
         void repeat() {

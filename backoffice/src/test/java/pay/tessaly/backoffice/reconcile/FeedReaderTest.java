@@ -223,6 +223,43 @@ class FeedReaderTest {
         assertThat(ends).containsOnly(2L);
     }
 
+    /** Every page is cut between two rows, or after its header. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 7})
+    void pagesThatAreAllCutShowNoEarlyEnd(int keptRows) {
+        FeedReader reader = readerOf((afterSeq, limit, then, _) -> then.accept(LongStream.rangeClosed(afterSeq + 1, 20)
+                .limit(limit == 1 || loop.nowMs > 30_000 ? limit : keptRows)
+                .mapToObj(seq -> row(seq).next())
+                .iterator()));
+
+        List<Long> ends = new ArrayList<>();
+        for (; loop.nowMs < 40_000; loop.nowMs += 100) {
+            FeedSlice slice = reader.slice(0, 0);
+            if (slice.endAgeMs() != FeedSlice.NOT_AT_END) {
+                ends.add(slice.lastSeq());
+            }
+        }
+
+        assertThat(ends).containsOnly(20L);
+    }
+
+    @Test
+    void anAdapterThatHasLostItsLastRowsShowsNoEndFromThenOn() {
+        FeedReader reader = readerOf((afterSeq, limit, then, _) ->
+                then.accept(LongStream.rangeClosed(afterSeq + 1, loop.nowMs < 5000 ? 20 : 10)
+                        .limit(limit)
+                        .mapToObj(seq -> row(seq).next())
+                        .iterator()));
+
+        for (; loop.nowMs < 30_000; loop.nowMs += 100) {
+            reader.slice(0, 0);
+        }
+
+        FeedSlice slice = reader.slice(0, 20);
+        assertThat(loop.nowMs - slice.endAgeMs()).isLessThan(5000);
+        assertThat(slice.problem()).isEqualTo("it no longer gives row 20");
+    }
+
     @Test
     void aPageOfLongTextsReachesAShardInPieces() {
         var wordy = new Movement("op", Movement.Type.UNKNOWN, "", 0, "", "x".repeat(1000));

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Output;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.engine.gateway.HttpSettlements;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.EventLoops;
-import pay.tessaly.http.Headers;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Protocol;
@@ -140,7 +140,7 @@ public final class CheckGatewayCommand implements Callable<Integer> {
                 key,
                 Objects.requireNonNullElse(declared.profile(), GatewayProfile.STANDARD),
                 TIMEOUT_MS);
-        Request firstRow = Request.get("/v1/settlements?after=0&limit=1", Headers.of("authorization", "Bearer " + key));
+        Request firstRow = HttpSettlements.request(0, 1, key);
         int status = 0;
         for (int tries = 0; status == 0 && tries < REACH_TRIES; tries++) {
             status = adapter.exchange(firstRow).status();

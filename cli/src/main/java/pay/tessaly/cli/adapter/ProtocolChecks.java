@@ -208,7 +208,9 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
     /** A page that isn't valid CSV shows nothing of the adapter's limits, and counts as full. */
     private int rowsInOneAnswer(long afterSeq, int limit) {
         FeedPage page = FeedPage.parse(
-                adapter.get(HttpSettlements.target(afterSeq, limit)).body(), afterSeq);
+                adapter.get(HttpSettlements.request(afterSeq, limit, "").target())
+                        .body(),
+                afterSeq);
         return page.isWhole() ? page.records().size() : limit;
     }
 

@@ -141,7 +141,10 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             output.object(report.put("reconciled", clean).put("overdrawn", !overdrawn.isEmpty()));
         } else {
             print(report);
-            OUT.println((clean ? "Reconciled" : "NOT reconciled")
+            String passed = report.path("covers_late_failures").asBoolean()
+                    ? "Reconciled"
+                    : "Reconciled, apart from late failures";
+            OUT.println((clean ? passed : "NOT reconciled")
                     + (overdrawn.isEmpty() ? "" : (agree ? ": the records agree, but " : ", and ") + overdrawn)
                     + '.');
         }

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * One answer of the feed as CSV. It only parses: which of its records are the gateway's rows is for {@link FeedRead} to find out.
@@ -21,6 +23,8 @@ import java.util.List;
  */
 public record FeedPage(int columns, List<String[]> records, boolean isWhole) {
     static final List<String> COLUMNS = List.of("seq", "id", "type", "reference", "parent", "currency", "amount");
+
+    private static final int FIRST_TEXT = COLUMNS.indexOf("reference");
 
     /** Stands for an answer that doesn't start with the feed's header. */
     private static final FeedPage NO_FEED = new FeedPage(0, List.of(), false);
@@ -93,6 +97,49 @@ public record FeedPage(int columns, List<String[]> records, boolean isWhole) {
                         new ByteArrayInputStream(csv),
                         UTF_8)
                 .iterator();
+    }
+
+    /**
+     * The seqs that more than one line of an answer starts with as a row would, whether or not within quotes. A text can stand in for a row
+     * only if a quote hides the row's own line, so each false record is among these.
+     */
+    static SortedSet<Long> contestedSeqs(byte[] csv, long afterSeq) {
+        SortedSet<Long> contested = new TreeSet<>();
+        long lastSeq = afterSeq;
+        for (int at = 0; at < csv.length; at++) {
+            if (isLineBreak(csv[at])) {
+                long seq = seqOfLine(csv, at + 1);
+                if (seq == lastSeq + 1) {
+                    lastSeq = seq;
+                } else if (seq > afterSeq + 1 && seq <= lastSeq) {
+                    contested.add(seq);
+                }
+            }
+        }
+        return contested;
+    }
+
+    /** It is 0 unless the line has a number and two more cells. Those come before any user's text. */
+    private static long seqOfLine(byte[] csv, int start) {
+        long seq = 0;
+        int commas = 0;
+        for (int at = start; at < csv.length && !isLineBreak(csv[at]); at++) {
+            if (csv[at] == ',') {
+                if (++commas == FIRST_TEXT) {
+                    return seq;
+                }
+            } else if (commas == 0 && csv[at] != '"' && csv[at] != '+') {
+                if (csv[at] < '0' || csv[at] > '9') {
+                    return 0;
+                }
+                seq = seq * 10 + csv[at] - '0';
+            }
+        }
+        return 0;
+    }
+
+    static boolean isLineBreak(byte value) {
+        return value == '\n' || value == '\r';
     }
 
     static boolean hasSeq(String[] record, long seq) {

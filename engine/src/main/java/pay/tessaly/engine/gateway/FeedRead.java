@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.SortedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.gateway.Settlements.Row;
@@ -18,6 +20,7 @@ import pay.tessaly.engine.gateway.Settlements.Row;
  *   <li>A text that isn't quoted can look like a row, a stray quote can swallow one, and an answer can break off. Any of these
  *       puts the next seq out of order, unless it happens in a page's last record. So that record is asked for alone, and if
  *       the gateway gives the same, it vouches for the whole page.
+ *   <li>Two texts together can hide a row and imitate it. Two lines then start with its seq, so it and the row before it are asked for alone.
  *   <li>A row that spoils its page is read alone too, so that HTTP says where it ends.
  *   <li>A short page may be the gateway's cap. It ends the feed only if it is empty, or the gateway has served a longer one.
  * </ul>
@@ -37,10 +40,14 @@ final class FeedRead {
         boolean hasServedMoreThan(int rows);
     }
 
-    record Answer(byte[] csv, FeedPage page) {
+    record Answer(byte[] csv, FeedPage page, SortedSet<Long> contestedSeqs) {
+        static Answer parse(byte[] csv, long afterSeq) {
+            return new Answer(csv, FeedPage.parse(csv, afterSeq), FeedPage.contestedSeqs(csv, afterSeq));
+        }
+
         /** An answer without one may have broken off in its last cell. */
         boolean endsWithLineBreak() {
-            return csv[csv.length - 1] == '\n' || csv[csv.length - 1] == '\r';
+            return FeedPage.isLineBreak(csv[csv.length - 1]);
         }
     }
 
@@ -69,24 +76,56 @@ final class FeedRead {
         int wanted = (int) Math.min(pageRows, limit - sure.size());
         if (wanted == 0) {
             handOver(null);
-        } else if (requests >= MANY_REQUESTS && limit > SHORT_READ_ROWS && !sure.isEmpty()) {
+        } else if (hasAskedEnough() && !sure.isEmpty()) {
             interrupt("its pages are short, or not valid CSV");
         } else if (wanted == 1) {
             readAlone(nextSeq(), this::takeAlone);
         } else {
-            fetch(nextSeq(), wanted, answer -> takePage(answer.page, wanted));
+            fetch(nextSeq(), wanted, answer -> takePage(answer, wanted));
         }
+    }
+
+    private boolean hasAskedEnough() {
+        return requests >= MANY_REQUESTS && limit > SHORT_READ_ROWS;
     }
 
     private long nextSeq() {
         return afterSeq + sure.size() + 1;
     }
 
-    private void takePage(FeedPage page, int wanted) {
+    private void takePage(Answer answer, int wanted) {
+        FeedPage page = answer.page;
         int count = Math.min(page.records().size(), wanted);
         boolean isEnd = page.isWhole() && (source.hasServedMoreThan(count) || count == 0) && count < wanted;
         pageRows = page.isWhole() ? 2L * wanted : 1;
-        takeVouched(page.records().subList(0, count), 1, isEnd);
+        long firstSeq = nextSeq();
+        Iterator<Integer> doubted = answer.contestedSeqs.headSet(firstSeq + count).stream()
+                .flatMap(seq -> Stream.of(seq - 1, seq))
+                .distinct()
+                .map(seq -> (int) (seq - firstSeq))
+                .iterator();
+        settleDoubts(page.records().subList(0, count), doubted, isEnd);
+    }
+
+    /** The page ends before the first doubted record that the gateway doesn't give alone too. */
+    private void settleDoubts(List<String[]> records, Iterator<Integer> doubted, boolean isEnd) {
+        if (!doubted.hasNext()) {
+            takeVouched(records, 1, isEnd);
+            return;
+        }
+        int index = doubted.next();
+        if (hasAskedEnough()) {
+            takeVouched(records.subList(0, index + 1), 1, false);
+            return;
+        }
+        readAlone(nextSeq() + index, row -> {
+            if (Arrays.equals(row.cells, records.get(index))) {
+                settleDoubts(records, doubted, isEnd);
+            } else {
+                pageRows = 1;
+                takeVouched(records.subList(0, index), 1, false);
+            }
+        });
     }
 
     /** Takes the records up to the last that the gateway gives alone too. After each that it doesn't, it steps back twice as far. */

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.http.Headers;
 import pay.tessaly.http.HttpDates;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -32,7 +31,7 @@ public final class GatewayTime {
         this.loop = loop;
         this.clock = clock;
         this.gateways = gateways;
-        request = Request.get("/v1/settlements?after=0&limit=1", Headers.of("authorization", "Bearer " + key));
+        request = HttpSettlements.request(0, 1, key);
     }
 
     public void start() {

@@ -41,6 +41,9 @@ public final class HttpSettlements implements Settlements {
     private final Executor reactor;
     private final Pages pages = new Pages();
 
+    /** How many requests are waiting out a rate limit. */
+    private int throttled;
+
     /**
      * @param parser parses a large page, so that it holds up no reactor
      * @param reactor the endpoint's, to which the parser hands back
@@ -65,7 +68,7 @@ public final class HttpSettlements implements Settlements {
 
     @Override
     public void peek(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
-        send(get(target(afterSeq, limit)), NO_FURTHER_TRY, failed, response -> {
+        send(request(afterSeq, limit, key), NO_FURTHER_TRY, failed, response -> {
             FeedPage page = FeedPage.parse(response.body(), afterSeq);
             then.accept(IntStream.range(0, Math.min(limit, page.records().size()))
                     .mapToObj(each ->
@@ -74,8 +77,25 @@ public final class HttpSettlements implements Settlements {
         });
     }
 
-    public static String target(long afterSeq, int limit) {
-        return "/v1/settlements?after=" + afterSeq + "&limit=" + limit;
+    @Override
+    public void probe(long seq, Consumer<Boolean> then, Consumer<String> failed) {
+        pages.fetch(
+                seq - 1,
+                1,
+                true,
+                answer -> {
+                    if (answer.page().hasHeader()) {
+                        then.accept(!answer.page().isWhole()
+                                || !answer.page().records().isEmpty());
+                    } else {
+                        failed.accept("the answer has no header");
+                    }
+                },
+                failed);
+    }
+
+    public static Request request(long afterSeq, int limit, String key) {
+        return get("/v1/settlements?after=" + afterSeq + "&limit=" + limit, key);
     }
 
     private final class Pages implements FeedRead.Source {
@@ -85,28 +105,42 @@ public final class HttpSettlements implements Settlements {
         @Override
         public void fetch(
                 long afterSeq, int limit, boolean isFurther, Consumer<FeedRead.Answer> then, Consumer<String> failed) {
-            Request request = get(target(afterSeq, limit));
+            Request request = request(afterSeq, limit, key);
             Consumer<byte[]> parse = csv -> {
                 Executor here = Runnable::run;
                 boolean isLarge = csv.length > LARGE_PAGE_BYTES;
                 (isLarge ? parser : here).execute(() -> {
-                    FeedRead.Answer answer = new FeedRead.Answer(csv, FeedPage.parse(csv, afterSeq));
+                    FeedRead.Answer answer = FeedRead.Answer.parse(csv, afterSeq);
                     (isLarge ? reactor : here).execute(() -> then.accept(answer));
                 });
             };
-            send(request, isFurther ? 0 : NO_FURTHER_TRY, failed, first -> {
+            Consumer<Response> take = first -> {
                 if (first.mayBeCut()) {
                     send(request, 0, failed, second -> parse.accept(longer(first.body(), second.body())));
                 } else {
                     parse.accept(first.body());
                 }
-            });
+            };
+            if (isFurther || throttled == 0) {
+                send(request, isFurther ? 0 : NO_FURTHER_TRY, failed, take);
+            } else {
+                afterThrottled(() -> send(request, 0, failed, take));
+            }
         }
 
         @Override
         public boolean hasServedMoreThan(int rows) {
             mostRows = Math.max(mostRows, rows);
             return mostRows > rows;
+        }
+    }
+
+    /** A new read would take the turn that a request is waiting for, and could do so every time. */
+    private void afterThrottled(Runnable task) {
+        if (throttled == 0) {
+            task.run();
+        } else {
+            timer.schedule(FIRST_PAUSE_MS, () -> afterThrottled(task));
         }
     }
 
@@ -122,7 +156,12 @@ public final class HttpSettlements implements Settlements {
             } else if (response.status() != 0
                     && waitedMs < (response.status() == 429 ? RATE_LIMIT_PATIENCE_MS : LAST_PAUSE_MS)) {
                 long pauseMs = Math.min(waitedMs + FIRST_PAUSE_MS, LAST_PAUSE_MS);
-                timer.schedule(pauseMs, () -> send(request, waitedMs + pauseMs, failed, then));
+                int count = response.status() == 429 ? 1 : 0;
+                throttled += count;
+                timer.schedule(pauseMs, () -> {
+                    throttled -= count;
+                    send(request, waitedMs + pauseMs, failed, then);
+                });
             } else {
                 failed.accept(response.status() == 0 ? "no answer" : "status " + response.status());
             }
@@ -131,7 +170,7 @@ public final class HttpSettlements implements Settlements {
 
     @Override
     public void readReference(String operation, Consumer<String> then, Runnable failed) {
-        endpoint.send(get(HttpGateway.pathOf(operation)), OPERATION_TIMEOUT_MS, response -> {
+        endpoint.send(get(HttpGateway.pathOf(operation), key), OPERATION_TIMEOUT_MS, response -> {
             switch (response.status()) {
                 case 200, 202 -> referenceIn(response.body(), operation).ifPresentOrElse(then, failed);
                 case 400, 404, 422 -> then.accept("");
@@ -150,7 +189,7 @@ public final class HttpSettlements implements Settlements {
         }
     }
 
-    private Request get(String target) {
+    private static Request get(String target, String key) {
         return Request.get(target, Headers.of("authorization", "Bearer " + key));
     }
 

@@ -98,6 +98,11 @@ public interface Settlements {
         read(afterSeq, limit, then, failed);
     }
 
+    /** Asks for one row alone, and says whether the answer has anything but the header. It answers once, on the reactor. */
+    default void probe(long seq, Consumer<Boolean> then, Consumer<String> failed) {
+        peek(seq - 1, 1, rows -> then.accept(rows.hasNext()), failed);
+    }
+
     /**
      * Asks for the reference of a row's operation, which is empty if the gateway shows none. It answers once, on the reactor.
      *

@@ -1,0 +1,112 @@
+package pay.tessaly.backoffice.reconcile;
+
+import java.util.ArrayDeque;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.engine.gateway.Settlements;
+
+/**
+ * Finds out when a feed had no rows after a given one. A short page doesn't prove that, since a proxy or an adapter can cut every page between
+ * two rows. So it takes two short pages, and a probe: a request for one row alone, which has nothing to cut short, must find that row missing.
+ * A probe counts only if the gateway then still gives a row that it gave before, which an adapter that serves only the header doesn't.
+ */
+final class FeedEnds {
+    private static final int KEPT = 256;
+
+    private static final long MAX_STRIDE = 1 << 24;
+
+    /** An answer to a request at this time showed no row after this one. */
+    private record End(long lastSeq, long askedMs) {}
+
+    private final Settlements feed;
+    private final Loop loop;
+    private final ArrayDeque<End> shown = new ArrayDeque<>();
+    private final ArrayDeque<End> probed = new ArrayDeque<>();
+
+    private boolean isProbing;
+
+    /** How far ahead the last probe had to go. A busy feed grows while it is probed, so each that finds its row is followed by one twice as far. */
+    private long lastStride;
+
+    private String problem = "";
+
+    /** @param feed one that has shown a first row */
+    FeedEnds(Settlements feed, Loop loop) {
+        this.feed = feed;
+        this.loop = loop;
+    }
+
+    /** Takes a short page. Returns the earlier time of this and another answer that showed no more, since a busy feed has a new end for each. */
+    long noteShortPage(long lastSeq, long askedMs) {
+        long otherMs = latest(shown, lastSeq);
+        keep(shown, new End(lastSeq, askedMs));
+        return Math.min(otherMs, askedMs);
+    }
+
+    /** @param newRows how many the short page had, which says how fast the feed grows */
+    void probeAfter(long lastSeq, long newRows) {
+        if (!isProbing) {
+            isProbing = true;
+            long stride = newRows == 0 ? 0 : lastStride * 3 / 4;
+            probe(Math.max(1, lastSeq), stride, Math.max(2 * stride, Math.max(lastStride, newRows + 1)));
+        }
+    }
+
+    /** The latest time at which a probe showed no row after this one. */
+    long probedMs(long lastSeq) {
+        return latest(probed, lastSeq);
+    }
+
+    /** Why the last probe didn't count, or empty. */
+    String problem() {
+        return problem;
+    }
+
+    private void probe(long knownSeq, long stride, long nextStride) {
+        End end = new End(knownSeq + stride, loop.nowMs());
+        feed.probe(
+                end.lastSeq + 1,
+                isThere -> {
+                    if (!isThere) {
+                        lastStride = stride;
+                        confirm(end, knownSeq);
+                    } else if (nextStride <= MAX_STRIDE) {
+                        probe(knownSeq, nextStride, 2 * nextStride);
+                    } else {
+                        finish("its pages end at row " + knownSeq + ", but it has many more");
+                    }
+                },
+                _ -> finish(problem));
+    }
+
+    private void confirm(End end, long knownSeq) {
+        feed.probe(
+                knownSeq,
+                isThere -> {
+                    if (isThere) {
+                        keep(probed, end);
+                    }
+                    finish(isThere ? "" : "it no longer gives row " + knownSeq);
+                },
+                _ -> finish(problem));
+    }
+
+    private void finish(String why) {
+        isProbing = false;
+        problem = why;
+    }
+
+    private static long latest(ArrayDeque<End> ends, long lastSeq) {
+        return ends.stream()
+                .filter(end -> end.lastSeq <= lastSeq)
+                .mapToLong(End::askedMs)
+                .max()
+                .orElse(Matching.NEVER);
+    }
+
+    private static void keep(ArrayDeque<End> ends, End end) {
+        ends.add(end);
+        if (ends.size() > KEPT) {
+            ends.remove();
+        }
+    }
+}

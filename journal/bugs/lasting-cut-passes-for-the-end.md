@@ -1,0 +1,17 @@
+# lasting-cut-passes-for-the-end
+
+**Found by** a model's reading of [how the feed's end is confirmed](../feed-parser.md#confirming-the-end).
+
+**How it showed.** In the simulation, an adapter served only the header for 20 s. Nodes took that for a feed that was read to its end, and opened breaks for sales whose rows it withheld. In a unit test, two pages in a row that were cut between rows passed for the end.
+
+**Cause.** The end rested on two answers, and a fault that lasts spoils both. A feed whose first row had gone counted as a new and empty one.
+
+**Fix.** The end also needs a request for one later row alone to find none. A cap on a page's bytes or time can't cut that answer short. It counts only if the gateway then still gives the last row that was read.
+A shard that has had rows of a feed never takes an empty feed for its end. Both cases show as `feed_unreadable`.
+
+**What stays is a limit of the gateway,** and is among the guarantees' assumptions. Take an adapter that gives every row up to some `seq`, and withholds the later ones from every request. Each of its answers has the bytes that a true feed of that length would give, so no reader can tell the two apart.
+
+**Cost.** Two more small requests for each poll, and now and then a third. Under a rate limit, new reads wait for a request that was refused, or they would take its turn each time.
+A simulator that has restarted empty reads as unreadable until it has a row.
+
+**Test.** `EmptiedFeedTest`, `FeedReaderTest.pagesThatAreAllCutShowNoEarlyEnd` and `anAdapterThatHasLostItsLastRowsShowsNoEndFromThenOn`, and the suite `careless-feed-reconcile`, which finds the planted `emptied-feed-is-the-end`.
