@@ -108,7 +108,7 @@ public final class Server {
                 config,
                 node,
                 meters,
-                new ResentPayments(reactor -> schedulerOf(reactor).gateway()),
+                new ResentPayments(reactor -> schedulerOf(reactor.forLeaders()).gateway()),
                 sandbox);
         api = new Api(node, config.adminKey(), routes);
     }
@@ -118,7 +118,9 @@ public final class Server {
         var site = new ShardContext(reactor, shard, history, schedulerOf(reactor), feed, lastAnswers);
         ShardState state = ShardStates.create(reactor.view().placement(), shard, history);
         List<Settlements> settlements = feeds.computeIfAbsent(reactor.index(), _ -> feedsOf(reactor));
-        var duties = new ShardDuties(site, state, config, verifying, settlements, feedSorter, receivers);
+        Receiver.Factory webhooks =
+                (index, origin) -> new Guarded.Webhook(receivers.open(index, origin), reactor.bulkhead());
+        var duties = new ShardDuties(site, state, config, verifying, settlements, feedSorter, webhooks);
         FeatureLevel floor = config.node().newestLevel().floor();
         return new ShardMachine(
                 state,
@@ -156,7 +158,7 @@ public final class Server {
 
     private List<HttpGateway.Endpoint> endpointsOf(Reactor reactor) {
         List<HttpGateway.Endpoint> fresh = endpoints.apply(reactor.index()).stream()
-                .map(endpoint -> Standby.guard(reactor, endpoint))
+                .map(endpoint -> Standby.guard(reactor, new Guarded.Gateway(endpoint, reactor.bulkhead())))
                 .toList();
         return watch == null
                 ? fresh

@@ -104,7 +104,7 @@ final class Verification {
                 new Seat(replicaId, placement.shard(shard.id()).assignments().get(replicaId));
         RemoteReplica replica =
                 new RemoteReplica(reactor.router(), shard.id(), placement.address(shard.id(), replicaId));
-        replica.snapshot(snapshot -> {
+        replica.snapshot(reactor.bulkhead().around(snapshot -> {
             if (snapshot == null) {
                 onSilence(seat, "doesn't answer", then);
             } else {
@@ -112,7 +112,7 @@ final class Verification {
                 headsWanted.add(JournalCheck.entriesIn(snapshot.image()));
                 later(then);
             }
-        });
+        }));
     }
 
     private void onSilence(Seat seat, String fault, Runnable then) {
@@ -149,13 +149,13 @@ final class Verification {
             compare(subject, checks);
             return;
         }
-        subject.replica.history(from, bytes -> {
+        subject.replica.history(from, reactor.bulkhead().around(bytes -> {
             if (bytes == null || bytes.length == 0) {
                 onSilence(subject.seat, "stopped answering at byte " + from, this::checkNext);
             } else {
                 later(() -> read(subject, checks, new Records(bytes, from)));
             }
-        });
+        }));
     }
 
     private void read(Subject subject, Checks checks, Records records) {

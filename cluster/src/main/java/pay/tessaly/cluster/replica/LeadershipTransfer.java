@@ -56,6 +56,15 @@ final class LeadershipTransfer {
                 reactor.view().health().isImpaired() ? stepDown(placement, group) : handBack(placement, group, busy));
     }
 
+    /** For a leader that can't go on: whichever peer keeps up, or {@link Shard#NO_REPLICA_ID}. */
+    int anySuccessor(Consensus group) {
+        Placement placement = reactor.view().placement();
+        return willing(placement, group)
+                .findFirst()
+                .or(() -> keepingUp(placement, group).findFirst())
+                .orElse(Shard.NO_REPLICA_ID);
+    }
+
     /** Whether the peers must be told not to hand the shard to this replica. */
     boolean isUnwilling() {
 

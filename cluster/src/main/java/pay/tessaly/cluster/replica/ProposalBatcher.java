@@ -12,7 +12,10 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.archive.upload.ArchiveGate;
+import pay.tessaly.cluster.host.Bulkhead;
+import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Malformed;
@@ -34,6 +37,9 @@ import pay.tessaly.cluster.store.QuorumMark;
  *
  * <p>A confirmation may finish before an earlier batch. Its reads miss nothing by that, since a write is applied here before
  * it is acknowledged.
+ *
+ * <p>If the role throws, its memory may be half changed. It is then given no more work and no lease, and the shard is handed
+ * over. A request that throws fails alone at first, or a caller who repeats it could keep the shard without a leader.
  */
 final class ProposalBatcher implements Leader {
     private static final int MAX_QUEUED_BATCHES = 64;
@@ -46,13 +52,21 @@ final class ProposalBatcher implements Leader {
     /** After a renewal that was late or lost. It isn't the disks that are slow then, and more messages would only add load. */
     private static final long RENEWAL_PAUSE_MS = 5000;
 
+    /** A spell in which a request has met a bug lasts at least this long. Its end frees whatever that request had taken. */
+    private static final long LEAST_SPELL_MS = 10_000;
+
+    private static final Answer BUG =
+            Answer.unavailable("the shard's leader met a bug in this request; its node's log has the details");
+
     private record Read(Decoder query, Consumer<Answer> reply) {}
 
     private record Write(Decoder command, Consumer<Answer> reply, long arrivedMs) {}
 
     private record Round(long sentMs, @Nullable Batch batch, List<Read> reads) {}
 
+    private final int shard;
     private final Loop loop;
+    private final Bulkhead bulkhead;
     private final RoundPacer pacer;
     private final Consensus consensus;
     private final BooleanSupplier lacksRoom;
@@ -69,6 +83,7 @@ final class ProposalBatcher implements Leader {
     private List<Read> reads = new ArrayList<>();
     private @Nullable QuorumMark nextMark;
     private boolean marking;
+    private final long startedMs;
     private final long firstEntry;
     private long lastEntry;
     private long confirmedMs;
@@ -80,6 +95,9 @@ final class ProposalBatcher implements Leader {
     private boolean sendDue;
     private boolean timerSet;
     private boolean ended;
+    private boolean requestFailed;
+    private boolean failed;
+    private boolean roleEnded;
 
     /** Runs when the rounds in flight have ended, in place of the next. */
     private @Nullable Runnable afterRound;
@@ -87,6 +105,7 @@ final class ProposalBatcher implements Leader {
     /** @param guard runs tasks that may find the history damaged */
     ProposalBatcher(
             Reactor reactor,
+            int shard,
             Consensus consensus,
             BooleanSupplier lacksRoom,
             StateMachine stateMachine,
@@ -98,14 +117,30 @@ final class ProposalBatcher implements Leader {
         this.guard = guard;
         this.gate = gate;
         machine = stateMachine;
+        this.shard = shard;
         loop = reactor.loop();
+        bulkhead = reactor.bulkhead();
+        startedMs = loop.nowMs();
         pacer = new RoundPacer(loop.nowMs());
         this.consensus = consensus;
         this.lacksRoom = lacksRoom;
         confirmedMs = loop.nowMs() - Consensus.LEASE_MS;
         countedSinceMs = loop.nowMs();
-        leaderRole = stateMachine.lead(this);
+        leaderRole = startRole(stateMachine);
         sendSoon();
+    }
+
+    /** What a role has started before it throws can't be ended, so it is left without a lease, and its replica halts. */
+    private LeaderRole startRole(StateMachine stateMachine) {
+        List<LeaderRole> started = new ArrayList<>();
+        try {
+            CorruptException.haltOnFailure("start leading", () -> started.add(stateMachine.lead(this)));
+        } catch (CorruptException halt) {
+            ended = true;
+            gate.end();
+            throw halt;
+        }
+        return started.getFirst();
     }
 
     /**
@@ -122,11 +157,25 @@ final class ProposalBatcher implements Leader {
 
     private void decideAll() {
         while (!ended && !undecided.isEmpty()) {
-            try {
-                decide(undecided.remove());
-            } catch (MalformedException wrong) {
-                Malformed.dropped("a command", wrong);
-            }
+            Write write = undecided.remove();
+            serve("a command", write.reply, () -> decide(write));
+        }
+    }
+
+    private void serve(String what, Consumer<Answer> reply, Runnable request) {
+        if (failed) {
+            reply.accept(new Answer.NotLeader(Shard.NO_REPLICA_ID));
+        } else if (!bulkhead.survives(shard, () -> dropIfMalformed(what, request))) {
+            requestFailed = true;
+            reply.accept(BUG);
+        }
+    }
+
+    private static void dropIfMalformed(String what, Runnable request) {
+        try {
+            request.run();
+        } catch (MalformedException wrong) {
+            Malformed.dropped(what, wrong);
         }
     }
 
@@ -161,7 +210,7 @@ final class ProposalBatcher implements Leader {
         command.write(proposed.clear());
         if (proposed.size() > Router.MAX_CALL_BYTES) {
             Oversized.refuse("a leader's command", proposed.size(), Router.MAX_CALL_BYTES);
-        } else {
+        } else if (!failed) {
             enqueue(proposed, null, loop.nowMs());
         }
     }
@@ -262,6 +311,9 @@ final class ProposalBatcher implements Leader {
 
     /** While a spell lasts, the only entries that commit are its own, in the order of their rounds. */
     void apply(LogItem item, StateMachine stateMachine) {
+        if (failed) {
+            endRole();
+        }
         lastEntry = item.position().index();
         gate.add(item);
         Round round = committing.element();
@@ -298,11 +350,7 @@ final class ProposalBatcher implements Leader {
         List<Read> due = List.copyOf(round.reads);
         round.reads.clear();
         for (Read read : due) {
-            try {
-                leaderRole.read(read.query, read.reply);
-            } catch (MalformedException wrong) {
-                Malformed.dropped("a query", wrong);
-            }
+            serve("a query", read.reply, () -> leaderRole.read(read.query, read.reply));
         }
     }
 
@@ -321,8 +369,29 @@ final class ProposalBatcher implements Leader {
         }
         renewBesideSlowRounds();
         gate.tick();
-        leaderRole.tick();
+        ifLeading(leaderRole::tick);
+        if (requestFailed && loop.nowMs() - startedMs >= LEAST_SPELL_MS) {
+            fail();
+        }
         sendSoon();
+    }
+
+    /** The role ends in a task of its own, since this may be called from within it. */
+    void fail() {
+        failed = true;
+        loop.execute(() -> guard.execute(this::endRole));
+    }
+
+    private void endRole() {
+        if (!roleEnded) {
+            roleEnded = true;
+            bulkhead.survives(shard, leaderRole::end);
+        }
+    }
+
+    /** Whether the role's memory is in doubt, so that this spell must end. */
+    boolean hasFailed() {
+        return failed;
     }
 
     /**
@@ -354,7 +423,7 @@ final class ProposalBatcher implements Leader {
     void end(int nextLeader) {
         ended = true;
         gate.end();
-        leaderRole.end();
+        endRole();
         Answer elsewhere = new Answer.NotLeader(nextLeader);
         for (Round round : committing) {
             reads.addAll(round.reads);
@@ -370,7 +439,7 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public boolean holdsLease() {
-        return !ended && loop.nowMs() - confirmedMs < Consensus.LEASE_MS && gate.holdsLease();
+        return !failed && !ended && loop.nowMs() - confirmedMs < Consensus.LEASE_MS && gate.holdsLease();
     }
 
     @Override
@@ -385,7 +454,7 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public long lastEntry() {
-        return lastEntry;
+        return failed || requestFailed ? NO_ENTRY : lastEntry;
     }
 
     @Override
@@ -412,8 +481,12 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public void ifLeading(Runnable task) {
-        if (!ended) {
-            guard.execute(task);
+        if (!ended && !failed) {
+            guard.execute(() -> {
+                if (!bulkhead.survives(shard, task)) {
+                    fail();
+                }
+            });
         }
     }
 }

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +73,7 @@ final class Replica {
 
     private void onLoaded(byte[] image) {
         guarded(() -> {
-            StateMachine loaded = shared.stateMachines().create(reactor, shard(), store.history());
+            StateMachine loaded = shared.stateMachines().create(reactor.forLeaders(), shard(), store.history());
             if (image.length > 0) {
                 CorruptException.haltOnFailure("load its image", () -> loaded.load(new Decoder(image)));
             }
@@ -266,9 +267,15 @@ final class Replica {
         }
     }
 
+    void stepDown() {
+        if (voter != null) {
+            voter.stepDown();
+        }
+    }
+
     /** For a term as leader that starts now. */
-    ArchiveGate newGate(LazyApplier machine) {
-        return new ArchiveGate(shared.archiver(), reactor, id, store, machine, this::guarded);
+    ArchiveGate newGate(LazyApplier machine, Executor guard) {
+        return new ArchiveGate(shared.archiver(), reactor, id, store, machine, guard);
     }
 
     boolean isReplacedElsewhere() {

@@ -49,6 +49,7 @@ public final class Replicas {
     public Replicas(Reactor reactor, Shared shared) {
         this.reactor = reactor;
         this.shared = shared;
+        reactor.bulkhead().onStrayFailure(() -> byShard.values().forEach(Replica::stepDown));
     }
 
     public void start() {

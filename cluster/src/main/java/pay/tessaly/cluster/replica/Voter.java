@@ -219,7 +219,8 @@ final class Voter implements Consensus.Owner {
     }
 
     private void considerHandingOver(ProposalBatcher current, Consensus group) {
-        int successor = handOver.successor(group, current.isBusy());
+        int successor =
+                current.hasFailed() ? handOver.anySuccessor(group) : handOver.successor(group, current.isBusy());
         if (successor != Shard.NO_REPLICA_ID) {
             current.windDown(() -> {
                 endBatcher(successor);
@@ -347,15 +348,31 @@ final class Voter implements Consensus.Owner {
                 handOver.postponeHandBack();
                 batcher = new ProposalBatcher(
                         reactor,
+                        shardId,
                         requireNonNull(consensus),
                         this::lacksRoom,
                         applier.current(),
                         replica::guarded,
-                        replica.newGate(applier),
+                        replica.newGate(applier, this::runAsLeader),
                         committed.position().index());
                 replica.publish();
             }
         });
+    }
+
+    private void runAsLeader(Runnable task) {
+        if (batcher == null) {
+            replica.guarded(task);
+        } else {
+            batcher.ifLeading(task);
+        }
+    }
+
+    /** If it leads, it does nothing more as leader, and hands the shard over. */
+    void stepDown() {
+        if (batcher != null) {
+            batcher.fail();
+        }
     }
 
     @Override

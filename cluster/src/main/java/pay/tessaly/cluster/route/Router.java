@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.host.Bulkhead;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Network;
 import pay.tessaly.cluster.placement.Shard;
@@ -48,6 +49,7 @@ public final class Router {
     private final MessageBatcher messageBatcher;
     private final Relay relay;
     private final View view;
+    private final Bulkhead bulkhead;
     private final Long2ObjectLinkedOpenHashMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectOpenHashMap<Circuit> circuits = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Long> leaderlessSinceMs = new HashMap<>();
@@ -64,7 +66,13 @@ public final class Router {
         this.messageBatcher = messageBatcher;
         this.relay = relay;
         this.view = view;
+        bulkhead = new Bulkhead(loop);
         nextId = loop.random().nextLong(1L << 55);
+    }
+
+    /** The reactor's. Whoever calls a checkout or ledger shard gets the answer inside it. */
+    public Bulkhead bulkhead() {
+        return bulkhead;
     }
 
     /** Commits a command. The answer holds what applying it gave. */
@@ -94,8 +102,11 @@ public final class Router {
 
     private Call start(Message.Type type, int shard, Encodable body, long holdMs, Consumer<Answer> reply) {
         Circuit circuit = circuitOf(shard);
+        // The other answers may change the node's files or its membership, which no election would mend.
+        Consumer<Answer> then =
+                type == Message.Type.FETCH || shard == Shard.DIRECTORY_ID ? reply : bulkhead.around(reply);
         Call call =
-                new Call(nextId++, type, circuit, body.toBytes(), holdMs, loop.nowMs() + holdMs + DEADLINE_MS, reply);
+                new Call(nextId++, type, circuit, body.toBytes(), holdMs, loop.nowMs() + holdMs + DEADLINE_MS, then);
         calls.put(call.id, call);
         sweepLater();
         return call;

@@ -5,6 +5,9 @@ import pay.tessaly.cluster.route.Router;
 
 /** What a {@link LeaderRole} can ask of its replica. */
 public interface Leader {
+    /** Next to no entry, so that nobody takes a term as leader that starts or ends with it for its neighbour. */
+    long NO_ENTRY = -2;
+
     /** Commits a command, unless the term as leader ends first. It must stay far below {@link Router#MAX_CALL_BYTES}. */
     void propose(Encodable command);
 
@@ -25,7 +28,7 @@ public interface Leader {
     /** The index of the entry whose commit started this term as leader. No other term starts with the same. */
     long firstEntry();
 
-    /** The index of the last entry that has committed in this term as leader. */
+    /** The index of the last entry that has committed in this term as leader. After a bug it is {@link #NO_ENTRY}, so that no successor believes this leader. */
     long lastEntry();
 
     /** Runs a task that may read the history, unless the term as leader ends first. */

@@ -1,9 +1,19 @@
 package pay.tessaly.cluster.statemachine;
 
+import pay.tessaly.cluster.host.Bulkhead;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.MessageBatcher;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 
 /** One of a node's event loops, with its own way to other nodes. Code on one reactor shares only the view with others. */
-public record Reactor(int index, Loop loop, MessageBatcher messageBatcher, Router router, View view) {}
+public record Reactor(int index, Loop loop, MessageBatcher messageBatcher, Router router, View view) {
+    public Bulkhead bulkhead() {
+        return router.bulkhead();
+    }
+
+    /** The same reactor, for a leader's work: its tasks and timers run inside the bulkhead. */
+    public Reactor forLeaders() {
+        return new Reactor(index, bulkhead().loop(), messageBatcher, router, view);
+    }
+}

@@ -120,8 +120,12 @@ final class RefusingServices {
         if (streak.isProbing) {
             loop.schedule(PROBE_EVERY_MS, () -> {
                 int least = isSlow.test(service) ? CALLS_A_PROBE_IF_SLOW : 1;
-                release(streak, least + streak.waiting.size() / PROBES_FOR_ALL);
-                probeSoon(service, streak);
+                try {
+                    release(streak, least + streak.waiting.size() / PROBES_FOR_ALL);
+                } finally {
+                    // It outlives a leader whose call has thrown.
+                    probeSoon(service, streak);
+                }
             });
         }
     }

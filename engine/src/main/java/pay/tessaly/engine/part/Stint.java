@@ -6,9 +6,6 @@ import pay.tessaly.cluster.statemachine.Leader;
 
 /** The stretch of a term as leader in which the shard's ids stay the same. To a {@link Duty}, its end is the end of the term. */
 public final class Stint implements Leader {
-    /** Next to no entry, so that no duty takes another stint for its neighbour. */
-    private static final long NO_ENTRY = -2;
-
     /** What a child's first stint as owner follows. A child has only one, and only the leader that gave it its ids briefs it. */
     public static final long PARENTS_LAST_ENTRY = -4;
 

@@ -10,6 +10,7 @@ import pay.tessaly.simulation.consensus.OneFailing;
 import pay.tessaly.simulation.consensus.Overload;
 import pay.tessaly.simulation.consensus.SlowDisks;
 import pay.tessaly.simulation.consensus.TwoLost;
+import pay.tessaly.simulation.fault.LeaderBugs;
 import pay.tessaly.simulation.script.Absences;
 import pay.tessaly.simulation.script.CutMoves;
 import pay.tessaly.simulation.script.OldDisks;
@@ -35,6 +36,9 @@ public final class ConsensusSuites {
                         15),
                 new Listed(
                         new Suite("overload", Overload::shape, world -> payments(world, 50, new Overload(world))), 3),
+                new Listed(
+                        new Suite("leader-bugs", Shape::small, world -> payments(world, 150, new LeaderBugs(world))),
+                        20),
                 new Listed(new Suite("dead-peer", ConsensusSuites::threeNodes, ConsensusSuites::deadPeer), 20),
                 new Listed(
                         new Suite(

@@ -23,7 +23,9 @@ public final class NodeLogs extends UnsynchronizedAppenderBase<ILoggingEvent> {
         if (event.getLoggerName().startsWith("pay.tessaly.cluster")) {
             time.count("log: " + event.getMessage().lines().findFirst().orElse(""), 1);
         }
-        if (event.getLevel() == Level.ERROR && event.getThrowableProxy() instanceof ThrowableProxy thrown) {
+        if (event.getLevel() == Level.ERROR
+                && event.getThrowableProxy() instanceof ThrowableProxy thrown
+                && !(thrown.getThrowable() instanceof InjectedBug)) {
             time.fail(time.actor + " swallowed an exception: " + event.getFormattedMessage(), thrown.getThrowable());
         }
     }
