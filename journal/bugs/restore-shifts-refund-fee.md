@@ -13,7 +13,15 @@ But a declined refund already leaves such totals, and the `rounding_*` entries e
 
 The feed has no metadata, so a refund that is booked from its row takes a search first (`LostTerms`). Whether a request has the terms is stored with the refund, since a key must keep its request across an upgrade.
 
-**Cost.** About 30 bytes in each refund's request. Refunds of 0.4 have no terms, and behave as before. `finished_at` and the entries still have the time of the recovery, since a ledger's time never goes back.
-By reasoning, a lost refund for which the gateway stored only an error now meets its used key with another body, and can fail where it would have been made under a new key. It moves no money twice.
+**Cost.** About 30 bytes in each refund's request. Refunds of 0.4 have no terms, and behave as before.
+A refund that is made anew now has another body under its old key, which caused [`restored-refund-meets-its-used-key`](restored-refund-meets-its-used-key.md).
 
-**Test.** `RestoredDetailsTest.refundsThatAreSentAgainInAnotherOrderKeepTheirFees` and `aRefundThatNobodySendsAgainKeepsItsFeeTimeAndKey`.
+**Why the entries and `finished_at` keep the time of the recovery.** A restored cluster answers reads from its first second, and learns of the refund only after its promotion. By then it may have given a closed statement for
+any period up to the present. An entry with the old time would change that statement, and [a period that has ended never changes](../closed-periods.md). It would also break the order by time in which statements search the journal.
+The only way to keep both would be to refuse every period after the backup until the restore is finished, which can take days and never happens in a drill.
+
+`finished_at` is when the ledger had the refund's last entry, so that a client who reads it finds the refund in any statement up to that time. An earlier one would break that.
+Nor is the old one known: it came after the request left, and an operation has no time. The feed's row has one, but of the gateway's clock, and a refund that is sent again is booked before its row is read.
+`created_at` says when the refund was asked for, and is kept.
+
+**Test.** `RestoredDetailsTest.refundsThatAreSentAgainInAnotherOrderKeepTheirFees` and `aRefundThatNobodySendsAgainKeepsItsFeeTimeAndKey`. `aRecoveredRefundIsPostedAndFinishedAfterThePeriodsThatWereRead` holds the times.

@@ -232,9 +232,13 @@ final class CallSafety {
      */
     boolean withdraw() {
         if (state instanceof Live && mayHaveRun() && profile.promisesBounds()) {
-            awaitNewKey(Math.max(outwaitedMs(), use.lastSentMs() + profile.searchMarginMs(kind)));
+            awaitNewKey(searchOutwaitedMs());
         }
         return state instanceof Live && !mayHaveRun();
+    }
+
+    private long searchOutwaitedMs() {
+        return Math.max(outwaitedMs(), use.lastSentMs() + profile.searchMarginMs(kind));
     }
 
     /** Whether a canary must be searched for before the next look-up. */
@@ -308,11 +312,13 @@ final class CallSafety {
 
     /**
      * Just after a rejection, which may only mean that a lost cluster has used the key for other terms. Its requests were outwaited
-     * before this call could open, so a look-up decides on a new key as soon as this cluster's are too.
+     * before this call could open, so a look-up that is vouched for decides on a new key as soon as this cluster's are too.
+     * It leaves the time for a canary to fall due, since no row shows a pending operation.
      */
     void giveUpLostKey(long nowMs) {
         if (state instanceof Live && profile.canProveAbsence()) {
-            awaitNewKey(use.oursMayHaveRun() ? outwaitedMs() : nowMs);
+            use.suspectLostCluster();
+            awaitNewKey(use.oursMayHaveRun() ? searchOutwaitedMs() : nowMs + 2 * lagMs());
         }
     }
 

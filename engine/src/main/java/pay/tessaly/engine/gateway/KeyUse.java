@@ -77,6 +77,11 @@ final class KeyUse {
         }
     }
 
+    /** The gateway has rejected a copy, perhaps because it has the key from a lost cluster. */
+    void suspectLostCluster() {
+        others = others == Others.NOBODY ? Others.LOST_CLUSTER : others;
+    }
+
     /** A look-up has proved that a lost cluster's copies made nothing. */
     void ruleOutLostCluster() {
         others = others == Others.LOST_CLUSTER ? Others.NOBODY : others;

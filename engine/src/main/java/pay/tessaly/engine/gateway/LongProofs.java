@@ -8,6 +8,7 @@ import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SpoiledKeys;
@@ -29,6 +30,9 @@ record LongProofs(
     }
 
     boolean mayHaveLostKey(OperationRef ref) {
+        if (ref.kind() == OperationRef.Kind.REFUND) {
+            return sagas.apply(Saga.key(ref.owner(), ref.part())) instanceof Refund refund && refund.mayHaveLostKey();
+        }
         return sagas.apply(ref.owner()) instanceof Checkout checkout
                 && checkout.steps().mayHaveLostKey(ref);
     }

@@ -6,10 +6,11 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Effects;
 
 /** What a saga may use while one command is applied. */
-record Context(long nowMs, Outbox outbox, Effects effects, Clawbacks clawbacks, FeatureLevel level) {
+record Context(
+        long nowMs, Outbox outbox, Effects effects, Clawbacks clawbacks, FeatureLevel level, boolean isRestored) {
     /** Leaves a checkout's time of change as it is. */
     Context timeless() {
-        return new Context(0, outbox, effects, clawbacks, level);
+        return new Context(0, outbox, effects, clawbacks, level, isRestored);
     }
 
     void post(Entry entry, @Nullable Checkout waiting) {

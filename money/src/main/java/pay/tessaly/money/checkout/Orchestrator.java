@@ -135,7 +135,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
     }
 
     Context context(long nowMs, Effects effects) {
-        return new Context(nowMs, outbox, effects, clawbacks, level);
+        return new Context(nowMs, outbox, effects, clawbacks, level, restoration.count() > 0);
     }
 
     Reply submit(String id, Order order, Origin origin, @Nullable Checkout known, boolean resent, Context context) {

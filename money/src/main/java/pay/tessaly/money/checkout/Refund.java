@@ -41,6 +41,7 @@ public final class Refund extends OneStepSaga {
     }
 
     private static final int STATES_TERMS = Origin.LAST_TAG + 1;
+    private static final int FOLLOWS_RESTORE = STATES_TERMS + 1;
 
     private final String key;
     private final String seller;
@@ -53,6 +54,9 @@ public final class Refund extends OneStepSaga {
 
     /** Whether its request has its {@link RefundTerms}. That is fixed at its start, since a key keeps its request. */
     private boolean statesTerms;
+
+    /** Whether a lost cluster may have asked for it too, at another time and so with other terms. */
+    private boolean followsRestore;
 
     private Refund(String key, String seller, String currency, String capture, long createdAtMs, Split split) {
         super(createdAtMs);
@@ -83,6 +87,7 @@ public final class Refund extends OneStepSaga {
                 ? note
                 : new RefundNote(note.reason(), note.metadata(), lost.keyName());
         refund.statesTerms = shownTerms == null ? context.level().atLeast(FeatureLevel.V0_5) : lost != null;
+        refund.followsRestore = shownTerms == null && refund.statesTerms && context.isRestored();
         refund.gateway = checkout.gateway();
         boolean isSold = checkout.isSold(leg, context.level());
         Split share = isSold
@@ -109,6 +114,9 @@ public final class Refund extends OneStepSaga {
         if (!step.settle(outcome, context.nowMs())) {
             return false;
         }
+        while (step.isOpen() && mayHaveLostKey()) {
+            step.open(context.nowMs());
+        }
         if (step.hasSucceeded()) {
             post(EntryKind.REFUND_PAID, step.operation(), Origin.UNKNOWN.at(gateway), context);
             context.clawbacks().review(Saga.ownerOf(key), seller, context);
@@ -119,6 +127,11 @@ public final class Refund extends OneStepSaga {
         }
         forEachOpenCall(context.effects()::opened);
         return true;
+    }
+
+    /** Whether the gateway may have its key with a lost cluster's request. Such keys are skipped once one is proved dead. */
+    public boolean mayHaveLostKey() {
+        return followsRestore && step.attempt() <= CheckoutSteps.VOID_KEYS_SKIPPED;
     }
 
     /** The ledger has acknowledged one of this refund's entries. Returns whether that ends the refund. */
@@ -198,6 +211,7 @@ public final class Refund extends OneStepSaga {
                 .at(gateway)
                 .write(TaggedFields.writeIfAny(out))
                 .flag(STATES_TERMS, statesTerms)
+                .flag(FOLLOWS_RESTORE, followsRestore)
                 .end();
         split.write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
@@ -205,10 +219,11 @@ public final class Refund extends OneStepSaga {
     }
 
     public static Refund read(String key, Decoder in) {
-        TaggedFields fields = TaggedFields.readIfAny(in, STATES_TERMS);
+        TaggedFields fields = TaggedFields.readIfAny(in, FOLLOWS_RESTORE);
         Refund refund = new Refund(key, in.text(), in.text(), in.text(), in.number(), Split.read(in));
         refund.gateway = Origin.read(fields).gateway();
         refund.statesTerms = fields.flag(STATES_TERMS);
+        refund.followsRestore = fields.flag(FOLLOWS_RESTORE);
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);

@@ -3,6 +3,7 @@ package pay.tessaly.simulation.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +108,58 @@ class RejectedAfterRestoreTest {
         assertThat(shop.made(OperationType.CAPTURE))
                 .map(OperationRecord::amount)
                 .containsExactly(300L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "80, false", "80, true"})
+    void aRefundThatMetStoredErrorsIsMadeAnew(int failingS, boolean isFinished) {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        shop.refund("c", "a", 100);
+        shop.world.time().passMs(failingS * 1000L);
+        restore(isFinished);
+        shop.refund("c", "a", 100);
+        shop.world.time().passMs(5000);
+
+        assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("succeeded");
+        assertThat(shop.made(OperationType.REFUND)).hasSize(1);
+        shop.assertBooksAgree();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefundThatIsRejectedUnderAnyKeyFailsWithinTheMinute(boolean isFinished) {
+        shop.sell("c", "a");
+        shop.backUp();
+        restore(isFinished);
+        shop.refuse("/v1/refunds", 422);
+        shop.refund("c", "a", 100);
+        shop.world.time().passMs(70_000);
+        Reply failed = shop.refund("c", "a", 100);
+
+        assertThat(failed.text("status")).isEqualTo("failed");
+        assertThat(Instant.parse(failed.text("finished_at")))
+                .isBefore(Instant.parse(failed.text("created_at")).plusSeconds(60));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 900_000})
+    void aRefundThatTheLostClusterMadeGetsNoNewKey(int searchLagMs) {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.world.gateway().control("PUT", "/sim/breaches", "{\"search_lag_ms\": " + searchLagMs + '}');
+        shop.world
+                .gateway()
+                .setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 900000, \"p99\": 900000}}"));
+        shop.refund("c", "a", 100);
+        restore(true);
+        shop.sell("later", "a");
+        shop.refund("c", "a", 100);
+        shop.world.time().passMs(120_000);
+
+        assertThat(shop.made(OperationType.REFUND)).hasSize(1);
+        assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("pending");
     }
 
     @Test

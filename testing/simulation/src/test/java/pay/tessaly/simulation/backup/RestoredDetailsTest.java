@@ -2,11 +2,13 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.simulation.world.Timeline;
 import tools.jackson.databind.JsonNode;
 
 /** What a restored payment shows beside its status and its amount. */
@@ -79,6 +81,24 @@ class RestoredDetailsTest {
 
         assertThat(details()).isEqualTo(before);
         assertThat(shop.payable("a")).isEqualTo(900 - 10 + 1);
+    }
+
+    /** The restored ledger answers for ended periods before it knows of the refund, and those answers must stand. */
+    @Test
+    void aRecoveredRefundIsPostedAndFinishedAfterThePeriodsThatWereRead() {
+        refundAndLose();
+        Instant end = Instant.ofEpochMilli(Timeline.EPOCH_MS + shop.world.time().nowMs() - 1000);
+        String statement = "/v1/sellers/a/statement?currency=USD&to=" + end + "&from=" + end.minusSeconds(3600);
+        JsonNode before = shop.world.client().get(statement);
+        assertThat(before.path("closed").asBoolean()).isTrue();
+        shop.steps.resume("{}");
+        shop.world.time().passMs(10_000);
+
+        assertThat(shop.payable("a")).isEqualTo(900 - 10 + 1);
+        assertThat(shop.world.client().get(statement)).isEqualTo(before);
+        JsonNode refund = shop.world.client().get("/v1/checkouts/c/refunds/first");
+        assertThat(Instant.parse(refund.required("created_at").asString())).isBefore(end);
+        assertThat(Instant.parse(refund.required("finished_at").asString())).isAfter(end);
     }
 
     private List<String> details() {
