@@ -27,8 +27,7 @@ final class HeaderBlock implements BiConsumer<String, String> {
             "date");
     private static final int CACHED_NAMES_MAX = 64;
 
-    private final DefaultHttp2HeadersEncoder encoder =
-            new DefaultHttp2HeadersEncoder((name, _) -> !isRepeating(name), true, 16, Integer.MAX_VALUE);
+    private final DefaultHttp2HeadersEncoder encoder;
     private final Map<String, Field> byName = new HashMap<>();
     private final List<AsciiString> repeatingNames = new ArrayList<>();
     private final List<AsciiString> fields = new ArrayList<>();
@@ -43,6 +42,11 @@ final class HeaderBlock implements BiConsumer<String, String> {
         Field(AsciiString name) {
             this.name = name;
         }
+    }
+
+    HeaderBlock(boolean usesHuffman) {
+        encoder = new DefaultHttp2HeadersEncoder(
+                (name, _) -> !isRepeating(name), true, 16, usesHuffman ? 0 : Integer.MAX_VALUE);
     }
 
     @Override

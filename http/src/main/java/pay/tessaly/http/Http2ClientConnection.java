@@ -34,8 +34,8 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     /** No call is due before this, so most sweeps skip the streams. */
     private long earliestDeadlineNs = Long.MAX_VALUE;
 
-    Http2ClientConnection(Channel channel, Origin origin, Runnable onRoom) {
-        super(channel);
+    Http2ClientConnection(Channel channel, Origin origin, boolean usesHuffman, Runnable onRoom) {
+        super(channel, usesHuffman);
         this.origin = origin;
         this.onRoom = onRoom;
     }

@@ -84,7 +84,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     }
 
     Http2ServerSession(ServerConnection connection, Channel channel) {
-        super(channel);
+        super(channel, false);
         this.connection = connection;
     }
 

@@ -33,7 +33,7 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
 
     final Channel channel;
     final FrameWriter writer;
-    final HeaderBlock headerBlock = new HeaderBlock();
+    final HeaderBlock headerBlock;
     final IntObjectMap<S> streams = new IntObjectHashMap<>();
     /** Streams whose bodies wait for a window or for the socket, oldest first. */
     final Set<S> blocked = new LinkedHashSet<>();
@@ -45,7 +45,8 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
     private int receivedBytes;
     private boolean mayUnblock;
 
-    Http2Session(Channel channel) {
+    Http2Session(Channel channel, boolean usesHuffman) {
+        headerBlock = new HeaderBlock(usesHuffman);
         this.channel = channel;
         this.writer = new FrameWriter(channel);
     }

@@ -53,6 +53,7 @@ public final class HttpClient implements AutoCloseable {
     private boolean unreachable;
     private boolean sweepScheduled;
     private boolean closed;
+    private boolean usesHuffman;
 
     private final class Pooled {
         final boolean http2;
@@ -61,7 +62,7 @@ public final class HttpClient implements AutoCloseable {
         Pooled(Channel channel, boolean http2) {
             this.http2 = http2;
             connection = http2
-                    ? new Http2ClientConnection(channel, dialer.origin(), this::onRoom)
+                    ? new Http2ClientConnection(channel, dialer.origin(), usesHuffman, this::onRoom)
                     : new Http1ClientConnection(channel, dialer.origin(), purpose, this::onRoom);
         }
 
@@ -108,6 +109,11 @@ public final class HttpClient implements AutoCloseable {
     /** An HTTP/1.1 client whose answers have no body, and whose requests may wait for a connection until their timeout. */
     public static HttpClient forNotices(EventLoop loop, URI base, Executor guard) {
         return new HttpClient(loop, base, null, Protocol.HTTP_1_1, guard, Purpose.NOTICES);
+    }
+
+    /** Whether new HTTP/2 connections Huffman-code their headers. That saves a few bytes and costs CPU at both ends, so it is only for playing other clients. */
+    public void setHuffman(boolean isOn) {
+        usesHuffman = isOn;
     }
 
     /**

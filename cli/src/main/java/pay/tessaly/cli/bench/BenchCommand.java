@@ -82,11 +82,14 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        if (tls && gatewayHttp1) {
-            throw CommandFailure.misuse("--gateway-http1 can't be used with --tls");
-        }
+
         Workload workload =
                 seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
+        tls |= workload.client().realism().tls();
+        if (tls && gatewayHttp1) {
+            throw CommandFailure.misuse(
+                    "--gateway-http1 can't be used with --tls, or with a workload that asks for TLS");
+        }
         List<Instrument> instruments = new ArrayList<>();
         if (ramp) {
             Ramp rising = new Ramp(workload);

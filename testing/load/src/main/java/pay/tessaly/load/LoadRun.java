@@ -28,6 +28,7 @@ import pay.tessaly.load.report.Scoring;
 import pay.tessaly.load.traffic.Nodes;
 import pay.tessaly.load.traffic.RemoteLedger;
 import pay.tessaly.load.traffic.Traffic;
+import pay.tessaly.load.workload.Realism;
 import pay.tessaly.load.workload.Workload;
 
 /** One run of a workload against a running cluster and its simulated gateways, and the audit of it. */
@@ -35,6 +36,7 @@ public final class LoadRun {
     private static final Duration START_PATIENCE = Duration.ofSeconds(5);
     private static final Duration AUDIT_PATIENCE = Duration.ofSeconds(30);
     private static final long LEAD_MS = 700;
+    private static final long RELEASE_WITHIN_US = 3_000_000;
     private static final long ONE_MACHINE_SKEW_US = 20_000;
     private static final long MANY_MACHINES_SKEW_US = 250_000;
     private static final long MAX_CLOCK_STEP_US = 1_000_000;
@@ -129,10 +131,11 @@ public final class LoadRun {
 
     private Report run(Listener listener, int workers, EventLoopGroup loops, Gateways gateways)
             throws IOException, InterruptedException {
-        Nodes nodes = new Nodes(nodeUrls, adminKey);
+
         GatewayCounts before = gateways.counts();
-        checkCluster(nodes, loops);
+        checkCluster(new Nodes(nodeUrls, adminKey), loops);
         long runMs = options.startEpochMs().orElseGet(System::currentTimeMillis);
+        Nodes nodes = nodesFor(runMs, loops);
         History history = new History(new Plan(workload, base, options.part(), workers, runMs));
 
         long startEpochMs = options.startEpochMs().orElseGet(() -> System.currentTimeMillis() + LEAD_MS);
@@ -151,6 +154,7 @@ public final class LoadRun {
             throw new LoadFailure("this machine's clock stepped by " + RunClock.show(clock.stepUs())
                     + " during the run, so the nodes' times can't be compared with the run's; run it again");
         }
+        awaitReleases(clock, listener);
         listener.progress("Auditing the gateway's record and the journal");
         if (!gateways.awaitSettled()) {
             history.findings().gap("the gateway still had calls under way when its record was read");
@@ -168,6 +172,25 @@ public final class LoadRun {
                 .report((clock.nowUs() - auditStartUs) / 1e6);
     }
 
+    private Nodes nodesFor(long runMs, EventLoopGroup loops) throws IOException, InterruptedException {
+        Realism realism = workload.client().realism();
+        String shopKey = realism.storedKey()
+                ? new RemoteLedger(new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, AUDIT_PATIENCE)
+                        .makeShopKey("load-" + runMs + '-' + options.part().index())
+                : adminKey;
+        return new Nodes(nodeUrls, adminKey, shopKey, realism.huffman());
+    }
+
+    /** If the ledger is behind with them, the audit goes on waiting while the journal grows. */
+    private void awaitReleases(RunClock clock, Listener listener) throws InterruptedException {
+        Realism realism = workload.client().realism();
+        if (realism.deferred() > 0) {
+            listener.progress("Waiting for the last pending funds to fall due");
+            TimeUnit.MICROSECONDS.sleep(
+                    workload.durationUs() + (long) (realism.deferredForS() * 1e6) + RELEASE_WITHIN_US - clock.nowUs());
+        }
+    }
+
     private void checkCluster(Nodes nodes, EventLoopGroup loops) {
         try {
             new RemoteLedger(nodes, RunClock.startingAt(0, 0), loops, START_PATIENCE).trialBalance();
@@ -181,6 +204,10 @@ public final class LoadRun {
         if (!workload.unknownFields().isEmpty()) {
             findings.gap("the workload has fields that this runner doesn't know: "
                     + String.join(", ", workload.unknownFields()));
+        }
+        if (workload.client().realism().tls()
+                && !nodeUrls.stream().allMatch(url -> url.getScheme().equals("https"))) {
+            findings.gap("the workload asks for TLS, and a node's URL isn't https");
         }
         int unplayed = workload.nodeFaults().size() - faults.size();
         if (unplayed > 0) {

@@ -114,6 +114,11 @@ final class CheckoutAudit {
             require(listed || !journal.isWhole(), Promise.ENTRIES, checkout, facts);
             require(cleared || !journal.isWhole(), Promise.CLEARING, checkout, facts);
         }
+        require(
+                journal.funds.isSettled(leg) || !journal.isWhole(),
+                Promise.ENTRIES,
+                checkout,
+                "has a leg whose funds were not deferred and then released");
         return sales + held + reversed > 0;
     }
 

@@ -24,6 +24,7 @@ final class JournalFacts {
     /** When an entry can first have been posted, and from when every balance read must include it. */
     record Visibility(long possibleUs, long certainUs) {}
 
+    final TimedFunds funds;
     private final History history;
     private final Plan plan;
     private final GatewayFacts gateway;
@@ -60,6 +61,7 @@ final class JournalFacts {
         this.gateway = gateway;
         this.skewUs = skewUs;
         plan = history.plan();
+        funds = new TimedFunds(plan, skewUs);
         ofLegs = new Counts(plan.legs());
         ofTransfers = new Counts(history.transferCount());
         lastPostedUs = new AtomicLongArray(plan.checkouts());
@@ -83,6 +85,9 @@ final class JournalFacts {
         if (number == Ids.OTHER_PART) {
             return unclaimed(entry);
         }
+        if (number >= 0 && movesFunds(entry)) {
+            return addToFunds(number, entry);
+        }
         if (number == Ids.MALFORMED || kind == null) {
             return unexpected(entry);
         }
@@ -94,7 +99,23 @@ final class JournalFacts {
     }
 
     private static String transferId(JournalEntry entry) {
-        return entry.payout().isEmpty() ? entry.refund() : entry.payout();
+        return movesFunds(entry) ? "" : entry.payout().isEmpty() ? entry.refund() : entry.payout();
+    }
+
+    private static boolean movesFunds(JournalEntry entry) {
+        return entry.kind().startsWith("funds_");
+    }
+
+    private Visibility addToFunds(int checkout, JournalEntry entry) {
+        int leg = plan.legOf(checkout, entry.seller());
+        if (leg < 0 || !plan.isDeferred(leg)) {
+            return unexpected(entry);
+        }
+        long certainUs = funds.awaitsDeferral(leg) ? history.checkouts().seenFinalUs(checkout) : NEVER;
+        if (!funds.move(checkout, leg, entry)) {
+            history.findings().broken(Promise.OVERDRAFT, "its leg's pending funds don't allow " + entry);
+        }
+        return new Visibility(unclaimed(entry).possibleUs(), certainUs);
     }
 
     /** What its time alone says. Only the part that caused an entry knows when it was acknowledged. */
@@ -113,6 +134,9 @@ final class JournalFacts {
             return unexpected(entry);
         }
         ofLegs.add(leg, kind);
+        if (kind == EntryKind.SALE) {
+            funds.sell(checkout, leg, entry);
+        }
         lastPostedUs.accumulateAndGet(checkout, entry.postedUs(), Math::max);
         checkPostings(
                 entry,

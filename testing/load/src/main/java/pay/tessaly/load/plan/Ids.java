@@ -1,10 +1,11 @@
 package pay.tessaly.load.plan;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.UUID;
 
 /**
- * Ids of a run, in base 32: the part and the number, scrambled reversibly, then seven characters for the run. They sort
- * at random, as UUIDs do. Ids that count up would let an index skip most of its tables, and flatter the cluster.
+ * Ids of a run: the part and the number, scrambled reversibly, and then the run. They are UUIDs, or 20 digits in base 32. Both sort
+ * at random. Ids that count up would let an index skip most of its tables, and flatter the cluster.
  */
 public final class Ids {
     /** From {@link #number}: the id belongs to another part of this run. */
@@ -19,15 +20,20 @@ public final class Ids {
     private static final int SCRAMBLED_LENGTH = 13;
     private static final int RUN_LENGTH = 7;
 
+    private static final int UUID_LENGTH = 36;
+    private static final int UUID_RUN_START = 18;
+
+    private final boolean areUuids;
     private final String run;
     private final long salt;
     private final Part part;
 
     /** All parts of a run give the same {@code runMs}, and no other run on the cluster does. */
-    public Ids(long runMs, Part part) {
+    public Ids(long runMs, Part part, boolean areUuids) {
         this.part = part;
-        run = lastDigits(runMs, RUN_LENGTH);
+        this.areUuids = areUuids;
         salt = HashCommon.murmurHash3(runMs);
+        run = areUuids ? new UUID(0, salt).toString().substring(UUID_RUN_START) : lastDigits(runMs, RUN_LENGTH);
     }
 
     private static String lastDigits(long value, int length) {
@@ -51,8 +57,21 @@ public final class Ids {
     }
 
     public String of(int number) {
-        return lastDigits(HashCommon.mix(salt ^ ((long) part.index() << Integer.SIZE | number)), SCRAMBLED_LENGTH)
-                + run;
+        long scrambled = HashCommon.mix(salt ^ ((long) part.index() << Integer.SIZE | number));
+        return areUuids ? new UUID(scrambled, salt).toString() : lastDigits(scrambled, SCRAMBLED_LENGTH) + run;
+    }
+
+    public String shopper(int shopper) {
+        return areUuids
+                ? new UUID(HashCommon.murmurHash3(shopper + 1L), HashCommon.mix(shopper + 1L)).toString()
+                : "u-" + shopper;
+    }
+
+    public String token(int shopper) {
+        return areUuids
+                ? "tok_" + lastDigits(HashCommon.mix(shopper + 2L), 12)
+                        + lastDigits(HashCommon.murmurHash3(shopper + 2L), 11)
+                : "tok_u" + shopper;
     }
 
     String ofMarketOrder(int number) {
@@ -77,7 +96,11 @@ public final class Ids {
     }
 
     private long unscramble(String id) {
-        return salt ^ HashCommon.invMix(Long.parseUnsignedLong(id, 0, SCRAMBLED_LENGTH, RADIX));
+        return salt
+                ^ HashCommon.invMix(
+                        areUuids
+                                ? UUID.fromString(id).getMostSignificantBits()
+                                : Long.parseUnsignedLong(id, 0, SCRAMBLED_LENGTH, RADIX));
     }
 
     /** The number in one of this part's ids, which is below {@code limit}; otherwise a negative constant. */
@@ -85,7 +108,7 @@ public final class Ids {
         if (!id.endsWith(run)) {
             return OTHER_RUN;
         }
-        if (id.length() != SCRAMBLED_LENGTH + RUN_LENGTH) {
+        if (id.length() != (areUuids ? UUID_LENGTH : SCRAMBLED_LENGTH + RUN_LENGTH)) {
             return MALFORMED;
         }
         try {
@@ -96,7 +119,7 @@ public final class Ids {
             }
             int number = (int) plain;
             return number >= 0 && number < limit ? number : MALFORMED;
-        } catch (NumberFormatException e) {
+        } catch (IllegalArgumentException e) {
             return MALFORMED;
         }
     }

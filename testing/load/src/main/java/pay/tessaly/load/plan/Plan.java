@@ -38,14 +38,15 @@ public final class Plan {
         CLIENT,
         CAPTURE,
         MARKET,
-        MARKET_ORDER
+        MARKET_ORDER,
+        DEFERRAL
     }
 
     public Plan(Workload workload, double base, Part part, int workers, long runMs) {
         this.workload = workload;
         this.base = base;
         this.part = part;
-        ids = new Ids(runMs, part);
+        ids = new Ids(runMs, part, workload.client().realism().uuids());
         seed = HashCommon.murmurHash3(HashCommon.murmurHash3(workload.seed()) + part.index() + 1);
         currencies = List.copyOf(workload.currencies().keySet());
 
@@ -180,6 +181,17 @@ public final class Plan {
         return uniform(Draw.MARKET, checkout) < workload.client().marketplace().ordersPerCheckout()
                 ? MarketOrder.draw(this, checkout, new SplittableRandom(hash(Draw.MARKET_ORDER, checkout)))
                 : null;
+    }
+
+    public boolean isDeferred(int leg) {
+        return uniform(Draw.DEFERRAL, leg) < workload.client().realism().deferred();
+    }
+
+    /** When the checkout's deferred legs become payable. It is a whole number of milliseconds. */
+    public long payableUs(int checkout) {
+        return (scheduledUs(checkout) / 1000
+                        + (long) (workload.client().realism().deferredForS() * 1000))
+                * 1000;
     }
 
     public boolean isManual(int checkout) {

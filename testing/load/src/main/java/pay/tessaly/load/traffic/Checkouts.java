@@ -3,8 +3,11 @@ package pay.tessaly.load.traffic;
 import static pay.tessaly.load.history.RunClock.NEVER;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
 import pay.tessaly.load.history.Answer;
 import pay.tessaly.load.history.History;
+import pay.tessaly.load.history.RunClock;
 import pay.tessaly.load.history.Sightings;
 import pay.tessaly.load.history.Status;
 import pay.tessaly.load.plan.Ids;
@@ -12,12 +15,16 @@ import pay.tessaly.load.plan.Plan;
 
 /** A worker's checkouts on the wire. */
 final class Checkouts implements Resources {
+    private static final List<String> METADATA_NAMES = List.of("order_number", "channel", "warehouse", "campaign");
+
     private final History history;
+    private final RunClock clock;
     private final Plan plan;
     private final Completions completions;
     private final StringBuilder text = new StringBuilder();
 
-    Checkouts(History history, Completions completions) {
+    Checkouts(History history, RunClock clock, Completions completions) {
+        this.clock = clock;
         this.history = history;
         this.plan = history.plan();
         this.completions = completions;
@@ -42,18 +49,44 @@ final class Checkouts implements Resources {
     byte[] body(int checkout, int extra) {
         int shopper = plan.shopper(checkout);
         text.setLength(0);
-        text.append("{\"shopper\":\"u-").append(shopper);
+        text.append("{\"shopper\":\"").append(plan.ids().shopper(shopper));
         text.append("\",\"currency\":\"").append(plan.currency(checkout));
-        text.append("\",\"payment_method\":\"tok_u").append(shopper);
+        text.append("\",\"payment_method\":\"").append(plan.ids().token(shopper));
         text.append(plan.isManual(checkout) ? "\",\"capture\":\"manual\",\"legs\":[" : "\",\"legs\":[");
         int first = plan.firstLeg(checkout);
+        String payableAt = "";
         for (int leg = first; leg < plan.endLeg(checkout); leg++) {
             text.append(leg == first ? "{\"seller\":\"" : ",{\"seller\":\"").append(Ids.seller(plan.seller(leg)));
             text.append("\",\"amount\":").append(plan.amount(leg) + (leg == first ? extra : 0));
             text.append(",\"fee\":").append(plan.fee(leg));
-            text.append(",\"tax\":").append(plan.tax(leg)).append('}');
+            text.append(",\"tax\":").append(plan.tax(leg));
+            if (plan.isDeferred(leg)) {
+                payableAt = payableAt.isEmpty()
+                        ? Instant.ofEpochMilli((clock.originEpochUs() + plan.payableUs(checkout)) / 1000)
+                                .toString()
+                        : payableAt;
+                text.append(",\"payable_at\":\"").append(payableAt).append('"');
+            }
+            text.append('}');
         }
-        return text.append("]}").toString().getBytes(StandardCharsets.ISO_8859_1);
+        text.append(']');
+        appendMetadata(checkout, shopper);
+        return text.append('}').toString().getBytes(StandardCharsets.ISO_8859_1);
+    }
+
+    /** The first field names the order. Each of the others has one of a hundred values. */
+    private void appendMetadata(int checkout, int shopper) {
+        int fields = plan.workload().client().realism().metadataFields();
+        for (int field = 0; field < fields; field++) {
+            String name = field < METADATA_NAMES.size() ? METADATA_NAMES.get(field) : "field_" + field;
+            text.append(field == 0 ? ",\"metadata\":{\"" : ",\"").append(name).append("\":\"");
+            if (field == 0) {
+                text.append("ORD-").append(plan.part().index()).append('-').append(checkout);
+            } else {
+                text.append(name).append('-').append(shopper / field % 100);
+            }
+            text.append(field == fields - 1 ? "\"}" : "\"");
+        }
     }
 
     @Override
@@ -68,7 +101,7 @@ final class Checkouts implements Resources {
                 && digest == shown.legsDigest()
                 && plan.ids().number(shown.id(), plan.checkouts()) == checkout
                 && shown.currency().equals(plan.currency(checkout))
-                && shown.shopper().equals("u-" + plan.shopper(checkout));
+                && shown.shopper().equals(plan.ids().shopper(plan.shopper(checkout)));
     }
 
     @Override

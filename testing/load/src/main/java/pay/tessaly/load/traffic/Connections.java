@@ -39,11 +39,11 @@ final class Connections {
     }
 
     void get(int node, String target, long timeoutMs, Consumer<Response> then) {
-        send(node, new Request("GET", target, nodes.headers(), NO_BODY), timeoutMs, then);
+        send(node, new Request("GET", target, nodes.headers(target), NO_BODY), timeoutMs, then);
     }
 
     void write(int node, String method, String target, byte[] body, Consumer<Response> then) {
-        send(node, new Request(method, target, nodes.headers(), body), SILENCE_MS, then);
+        send(node, new Request(method, target, nodes.headers(target), body), SILENCE_MS, then);
     }
 
     private void send(int node, Request request, long timeoutMs, Consumer<Response> then) {
@@ -52,6 +52,7 @@ final class Connections {
         HttpClient client = clients[node][slot];
         if (client == null) {
             client = new HttpClient(loop, nodes.url(node), null);
+            client.setHuffman(nodes.usesHuffman());
             clients[node][slot] = client;
         }
         client.send(request, timeoutMs, response -> {

@@ -16,11 +16,20 @@ public final class Nodes {
 
     private final List<URI> urls;
     private final Headers headers;
+    private final Headers shopHeaders;
+    private final boolean usesHuffman;
     private final AtomicLongArray skipUntilNanos;
 
     public Nodes(List<URI> urls, String adminKey) {
+        this(urls, adminKey, adminKey, false);
+    }
+
+    /** @param shopKey for the calls about one checkout */
+    public Nodes(List<URI> urls, String adminKey, String shopKey, boolean usesHuffman) {
+        this.usesHuffman = usesHuffman;
         this.urls = List.copyOf(urls);
-        headers = Headers.of("authorization", "Bearer " + adminKey, "content-type", "application/json");
+        headers = headersWith(adminKey);
+        shopHeaders = headersWith(shopKey);
         skipUntilNanos = new AtomicLongArray(urls.size());
         for (int node = 0; node < urls.size(); node++) {
             skipUntilNanos.set(node, System.nanoTime());
@@ -35,8 +44,16 @@ public final class Nodes {
         return urls.get(node);
     }
 
-    Headers headers() {
-        return headers;
+    private static Headers headersWith(String key) {
+        return Headers.of("authorization", "Bearer " + key, "content-type", "application/json");
+    }
+
+    Headers headers(String target) {
+        return target.startsWith("/v1/checkouts/") ? shopHeaders : headers;
+    }
+
+    boolean usesHuffman() {
+        return usesHuffman;
     }
 
     void failed(int node) {

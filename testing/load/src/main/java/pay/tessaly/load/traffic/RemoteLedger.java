@@ -15,7 +15,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Accounts;
 import pay.tessaly.load.history.JournalEntry;
@@ -89,6 +91,43 @@ public final class RemoteLedger implements Ledger {
     public Map<String, Totals> trialBalance() throws IOException {
         String target = "/v1/trial-balance";
         return await(target, get(target), Json::trialBalance);
+    }
+
+    /** Has the cluster make a key for checkouts, and returns its secret once every node takes it. */
+    public String makeShopKey(String name) throws IOException, InterruptedException {
+        Line line = lines.getFirst();
+        byte[] body = ("{\"scope\":\"checkout\",\"name\":\"" + name + "\"}").getBytes(StandardCharsets.UTF_8);
+        String key = await(
+                "/v1/keys",
+                askOnce(0, then -> line.connections().write(0, "POST", "/v1/keys", body, then)),
+                made -> Json.MAPPER.readTree(made).required("key").stringValue());
+        Connections shop = new Connections(
+                line.loop(),
+                new Nodes(IntStream.range(0, nodes.count()).mapToObj(nodes::url).toList(), key),
+                1);
+        long giveUpUs = clock.nowUs() + patience.toMillis() * 1000;
+        for (int each = 0; each < nodes.count(); each++) {
+            int node = each;
+            while (askOnce(node, then -> shop.get(node, "/v1/checkouts/" + name, TIMEOUT_MS, then))
+                            .join()
+                            .response()
+                            .status()
+                    != 404) {
+                if (clock.nowUs() > giveUpUs) {
+                    throw new IOException(nodes.url(node) + " doesn't take the new key " + name);
+                }
+                Thread.sleep(RETRY_MS);
+            }
+        }
+        return key;
+    }
+
+    private CompletableFuture<Answer> askOnce(int node, Consumer<Consumer<Response>> request) {
+        CompletableFuture<Answer> result = new CompletableFuture<>();
+        lines.getFirst()
+                .loop()
+                .execute(() -> request.accept(response -> result.complete(new Answer(nodes.url(node), response))));
+        return result;
     }
 
     @Override

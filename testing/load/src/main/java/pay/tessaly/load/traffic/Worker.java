@@ -56,7 +56,7 @@ final class Worker {
         client = new Client(
                 stage, loop, new Connections(loop, stage.nodes(), perNode), plan.clientRandom(index), failure);
         Completions completions = new Completions();
-        Checkouts checkouts = new Checkouts(stage.history(), completions);
+        Checkouts checkouts = new Checkouts(stage.history(), stage.clock(), completions);
         checkoutWitness = new Witness(stage, client, checkouts);
         transferWitness = new Witness(stage, client, new Transfers(stage.history()));
         shoppers = new Shoppers(stage, client, checkouts, checkoutWitness, meters);

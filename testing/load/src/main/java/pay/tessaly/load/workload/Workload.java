@@ -49,7 +49,8 @@ public record Workload(
             int concurrentPayoutsSameSeller,
             double refundsPerCheckout,
             ManualCapture manualCapture,
-            Marketplace marketplace) {}
+            Marketplace marketplace,
+            Realism realism) {}
 
     /**
      * @param share of all checkouts

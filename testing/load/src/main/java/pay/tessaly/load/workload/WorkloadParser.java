@@ -153,7 +153,8 @@ final class WorkloadParser {
                 client.has(group) ? (int) Math.max(1, client.whole(group, 0, 1000)) : 1,
                 client.optional("refunds_per_checkout", 0, MAX_MULTIPLE).orElse(0),
                 manualCapture(client.object("manual_capture")),
-                marketplace(client.object("marketplace")));
+                marketplace(client.object("marketplace")),
+                Realism.read(client.object("realism")));
     }
 
     private static Workload.Marketplace marketplace(Fields mix) {

@@ -9,6 +9,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.load.Workloads;
 
 class PlanTest {
@@ -57,9 +59,10 @@ class PlanTest {
         }
     }
 
-    @Test
-    void idsSortAtRandom() {
-        Ids ids = new Ids(1, Part.WHOLE);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idsSortAtRandom(boolean areUuids) {
+        Ids ids = new Ids(1, Part.WHOLE, areUuids);
         assertThat(IntStream.range(0, 10_000)
                         .filter(number -> ids.of(number).compareTo(ids.of(number + 1)) < 0)
                         .count())
@@ -82,6 +85,7 @@ class PlanTest {
         assertThat(first.ids().number(first.ids().of(77), 100)).isEqualTo(77);
         assertThat(first.ids().number(second.ids().of(77), 100)).isEqualTo(Ids.OTHER_PART);
         assertThat(first.ids().number(first.ids().of(100), 100)).isEqualTo(Ids.MALFORMED);
-        assertThat(first.ids().number(new Ids(2, Part.WHOLE).of(77), 100)).isEqualTo(Ids.OTHER_RUN);
+        assertThat(first.ids().number(new Ids(2, Part.WHOLE, false).of(77), 100))
+                .isEqualTo(Ids.OTHER_RUN);
     }
 }

@@ -1,0 +1,32 @@
+package pay.tessaly.load.workload;
+
+/**
+ * What makes a workload's checkouts cost as much as a real shop's.
+ *
+ * @param uuids whether ids and shoppers are UUIDs, and a card's token has 27 characters
+ * @param deferred the share of legs whose funds are pending until {@code deferredForS} after their checkout's arrival
+ * @param storedKey whether checkouts and refunds are sent with a key that the cluster has made
+ * @param huffman whether requests' headers are Huffman-coded, as most clients' are
+ */
+public record Realism(
+        boolean uuids,
+        int metadataFields,
+        double deferred,
+        double deferredForS,
+        boolean storedKey,
+        boolean tls,
+        boolean huffman) {
+    private static final int MAX_METADATA_FIELDS = 10;
+    private static final int MAX_DEFERRED_S = 600;
+
+    static Realism read(Fields fields) {
+        return new Realism(
+                fields.flag("uuids"),
+                fields.has("metadata_fields") ? (int) fields.whole("metadata_fields", 0, MAX_METADATA_FIELDS) : 0,
+                fields.share("deferred"),
+                fields.optional("deferred_for_s", 0, MAX_DEFERRED_S).orElse(0),
+                fields.flag("stored_key"),
+                fields.flag("tls"),
+                fields.flag("huffman"));
+    }
+}
