@@ -47,7 +47,13 @@ A replica could learn of the gate from its own log, and so need no word from the
 
 A sweep deletes what the sweep before it, ten minutes earlier, already saw superseded. Times in the objects' names would survive a change of the directory's leader, but a wrong clock would then delete a log that is needed. The price is that a cluster which never runs for ten minutes deletes nothing.
 
-## Limits
+## A bucket
 
-- A shard uploads one segment at a time. If the store takes longer for 4 MiB than the shard takes to fill them, the archive never comes on, and one that is on writes no further base. The simulation's tiny segments showed that.
-- A new leader lists all of its shard's segments. That is quick in a folder, but a bucket will need a listing that starts late.
+The client is the AWS SDK, with Apache's connection pool. Its client on `HttpURLConnection` is smaller, but the JDK keeps only five idle connections to a host, and a node has twelve uploads under way. Its asynchronous client needs Netty 4.1, beside our 4.2. Neither was run.
+The SDK's own retries are off, since the callers repeat a late call beside the first.
+
+A shard first uploaded one segment at a time, and a new leader listed all of them to find the last. Up to four now overlap, so the last no longer shows that all before it are there.
+But none starts until the fourth before it is stored, so a gap can only be among the last four. A listing of the last 64 therefore finds the first gap, and only a shard that is further behind lists everything.
+A node's shards share eight uploads, or turning the archive on would fill the threads that the look for the seal needs.
+
+If the store still takes longer for a segment than the shard takes to fill one, the archive never comes on, and one that is on writes no further base.

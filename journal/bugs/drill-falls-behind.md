@@ -8,7 +8,10 @@
 longer than the last.
 
 **Tried.** Repeating a window's late reads together, and then after 0.5 s beside their first tries. Both shortened the passes, and neither bounds them. Halving the store's failures in the suite only hid it, and was taken back.
+Listing the later passes' ends before reading them, with all nodes' logs read side by side, left 4 of 100 seeds failing. There the history was fetched four segments at a time, each four waiting for the slowest.
+A sliding window left 2 of 100, in which a new leader or a split spoiled reading after reading.
 
-**Fix.** Only the passes' *ends* must come in order, and not their reading. So all the ends are listed first, one after another, and a slow pass no longer lengthens the next. Each call now repeats by itself, and all nodes' logs are read side by side through sliding windows.
+**Fix.** Only the passes' *ends* must come in order, and not their reading. So a drill first settles everything by a few listings: the bases, each pass's end, and that no split came between. Nothing that the cluster does after that lengthens or spoils the reading.
+Each call repeats by itself, and logs and history are read through sliding windows.
 
 **Test.** `SlowDrillTest`. Every `take-over` suite also fails a restore that takes two minutes.

@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Restoring from the archive, and the check of old disks against it.
-plant restore-reads-no-log take-over restore/Replay 'catchUp(shards, reach, foreground::forEach, _ -> {});' '' \
+plant restore-reads-no-log take-over restore/Replay 'catchUp(shards, start.reach, foreground::forEach, _ -> {});' '' \
   'replay.entry() < reliedOn' false
 plant restore-acknowledges-nothing take-over restore/ArchiveRestore 'cut.acknowledge();' ''
 plant restore-outwaits-no-lease take-over restore/Succession 'store.foreground().sleep(Mark.LEASE_OVER_EVERYWHERE_MS);' ''
@@ -9,3 +9,5 @@ plant restore-takes-old-base take-over restore/ShardReplay 'entry < newest.entry
 plant child-has-own-stream take-over restore/Cut 'own > 0 || origin == null' true
 plant standby-acts take-over placement/StandbySetting 'return placement.settings().containsKey(NAME);' 'return false;'
 plant old-disks-unchecked archived-old-disks replica/RestartRule 'isBehindArchive = furthest().isBefore(archived);' ''
+plant segments-gap-unseen take-over upload/SegmentUploads 'next.from() == end ? next.to() : end' 'next.to()'
+plant base-before-its-segments take-over upload/ShardUploader 'hasLog, segments.allStored()' hasLog

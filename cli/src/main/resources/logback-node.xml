@@ -25,6 +25,9 @@
   <logger name="io.microraft.impl.handler.AppendEntriesFailureResponseHandler" level="OFF"/>
   <!-- Its debug lines can hold the bytes that were read. -->
   <logger name="io.netty" level="INFO"/>
+  <!-- Their debug lines hold signed requests, and every object's bytes. -->
+  <logger name="org.apache.hc" level="WARN"/>
+  <logger name="software.amazon.awssdk" level="WARN"/>
   <root level="${TPAY_LOG_LEVEL:-INFO}">
     <appender-ref ref="stdout"/>
   </root>

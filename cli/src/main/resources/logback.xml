@@ -10,6 +10,9 @@
   <logger name="io.microraft.impl.task.TransferLeadershipTask" level="OFF"/>
   <!-- The load generator has many clients a node, and each would report the same outage. -->
   <logger name="pay.tessaly.http.HttpClient" level="${tpay.client.log.level:-INHERITED}"/>
+  <!-- Their debug lines hold signed requests, and every object's bytes. -->
+  <logger name="org.apache.hc" level="WARN"/>
+  <logger name="software.amazon.awssdk" level="WARN"/>
   <root level="${TPAY_LOG_LEVEL:-INFO}">
     <appender-ref ref="stdout"/>
   </root>

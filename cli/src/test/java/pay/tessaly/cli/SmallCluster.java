@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -30,6 +31,13 @@ final class SmallCluster implements AutoCloseable {
     final LocalCluster processes;
 
     SmallCluster(Path folder) throws IOException, InterruptedException {
+        this(folder, Map.of());
+    }
+
+    /** @param variables for each node */
+    SmallCluster(Path folder, Map<String, String> variables) throws IOException, InterruptedException {
+        Map<String, String> environment = new HashMap<>(variables);
+        environment.put("TPAY_JAVA_OPTS", "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1");
         this.folder = folder;
         processes = new LocalCluster(
                 new LocalCluster.Spec(
@@ -41,7 +49,7 @@ final class SmallCluster implements AutoCloseable {
                         Duration.ofHours(24),
                         false),
                 false,
-                Map.of("TPAY_JAVA_OPTS", "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"));
+                environment);
         processes.start();
     }
 

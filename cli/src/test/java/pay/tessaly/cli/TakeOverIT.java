@@ -38,25 +38,33 @@ class TakeOverIT {
     private final AtomicInteger ids = new AtomicInteger();
 
     @Test
-    void aRunningClusterIsReplacedAndNothingThatItConfirmedIsLost() throws Exception {
-        try (SmallCluster cluster = new SmallCluster(folder)) {
+    void aRunningClusterIsReplacedFromAFolder() throws Exception {
+        replaceAndLoseNothing("archive");
+    }
+
+    @Test
+    void aRunningClusterIsReplacedFromABucket() throws Exception {
+        try (Seaweed server = new Seaweed(folder)) {
+            environment.putAll(Seaweed.CREDENTIALS);
+            replaceAndLoseNothing(server.url("archive"));
+        }
+    }
+
+    private void replaceAndLoseNothing(String archive) throws Exception {
+        try (SmallCluster cluster = new SmallCluster(folder, environment)) {
             environment.putAll(cluster.secrets.environment());
             environment.put("TPAY_URL", cluster.node(1).url().toString());
-            tpay(
-                    0,
-                    "archive",
-                    "enable",
-                    Files.createDirectory(folder.resolve("archive")).toString());
+            tpay(0, "archive", "enable", archive);
             AtomicBoolean going = new AtomicBoolean(true);
             try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
                 List<Future<Boolean>> running = Stream.generate(() -> clients.submit(() -> shop(cluster, going)))
                         .limit(CLIENTS)
                         .toList();
                 try {
-                    refusesMistakesBeforeItSeals();
-                    assertThat(tpay(0, "restore", "archive", "--into=new")).contains("for a drill");
+                    refusesMistakesBeforeItSeals(archive);
+                    assertThat(tpay(0, "restore", archive, "--into=new")).contains("for a drill");
                     assertThat(cluster.processes.crashes()).isEmpty();
-                    assertThat(tpay(0, "restore", "archive", "--into=new", "--take-over"))
+                    assertThat(tpay(0, "restore", archive, "--into=new", "--take-over"))
                             .contains("tpay promote");
                 } finally {
                     going.set(false);
@@ -67,7 +75,7 @@ class TakeOverIT {
             }
             assertThat(cluster.processes.crashes()).hasSize(3).allMatch(end -> end.contains("is sealed"));
             assertThat(folder.resolve("new.cache")).doesNotExist();
-            assertThat(tpay(1, "restore", "archive", "--into=new")).contains("must be a new or empty folder");
+            assertThat(tpay(1, "restore", archive, "--into=new")).contains("must be a new or empty folder");
 
             for (LocalNode node : cluster.processes.nodes()) {
                 node.process().kill();
@@ -82,16 +90,16 @@ class TakeOverIT {
             assertThat(tpay(0, "promote")).contains("is the live one");
             assertEachIsChargedOnce(cluster);
             tpay(0, "verify");
-            assertThat(tpay(0, "restore", "archive", "--into=next")).contains("for a drill");
+            assertThat(tpay(0, "restore", archive, "--into=next")).contains("for a drill");
         }
     }
 
-    private void refusesMistakesBeforeItSeals() throws Exception {
+    private void refusesMistakesBeforeItSeals(String archive) throws Exception {
         environment.put("TPAY_ARCHIVE_KEY", "another key than the nodes'");
-        assertThat(tpay(1, "restore", "archive", "--into=new", "--take-over"))
+        assertThat(tpay(1, "restore", archive, "--into=new", "--take-over"))
                 .contains("another key than this TPAY_ARCHIVE_KEY");
         environment.remove("TPAY_ARCHIVE_KEY");
-        assertThat(tpay(1, "restore", "archive", "--into=new", "--take-over", "--node=n1=127.0.0.1:1"))
+        assertThat(tpay(1, "restore", archive, "--into=new", "--take-over", "--node=n1=127.0.0.1:1"))
                 .contains("at least three nodes");
         assertThat(folder.resolve("new")).doesNotExist();
     }

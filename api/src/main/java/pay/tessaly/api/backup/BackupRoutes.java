@@ -76,9 +76,6 @@ public final class BackupRoutes {
                 }
             });
         }
-        if (shards.isEmpty()) {
-            then.run();
-        }
     }
 
     /** Only the command knows that a backup was written to its end. */

@@ -327,7 +327,7 @@ schemas:
     type: object
     required: [url]
     properties:
-      url: {type: string, minLength: 1, maxLength: 1024, description: The full path of a folder that all nodes share.}
+      url: {type: string, minLength: 1, maxLength: 1024, description: '`s3://BUCKET/PREFIX?endpoint=URL&region=REGION`, or the full path of a folder that all nodes share.'}
       replace: {type: boolean, description: Give up the archive that the cluster has. Nothing protects it until the new one is on.}
   Archive:
     type: object

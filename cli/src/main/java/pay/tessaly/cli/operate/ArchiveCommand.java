@@ -16,7 +16,11 @@ public final class ArchiveCommand extends RemoteCommand {
                 "It waits until the archive is on. Interrupting it doesn't stop the upload."
             })
     int enable(
-            @Parameters(paramLabel = "URL", description = "A folder that all nodes share.") String url,
+            @Parameters(
+                            paramLabel = "URL",
+                            description =
+                                    "A folder that all nodes share, or 's3://BUCKET/PREFIX?endpoint=URL&region=REGION'.")
+                    String url,
             @Option(
                             names = "--replace",
                             description = "Give up the archive that the cluster has, as when its store is lost."

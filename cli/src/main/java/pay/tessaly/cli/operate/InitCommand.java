@@ -31,8 +31,9 @@ public final class InitCommand implements Callable<Integer> {
     @Option(
             names = "--archive",
             paramLabel = "URL",
-            description = "A folder that all nodes share. Nothing is confirmed before it is stored there, so a restore"
-                    + " loses none of it. Default: no archive.")
+            description =
+                    "A bucket's s3:// address, or a folder that all nodes share. Nothing is confirmed before it is stored there, so a restore"
+                            + " loses none of it. Default: no archive.")
     private @Nullable String archive;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to give up. Default: ${DEFAULT-VALUE}.")

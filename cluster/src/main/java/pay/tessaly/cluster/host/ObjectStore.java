@@ -16,6 +16,10 @@ import java.util.function.Consumer;
  * unanswered may still take effect, at any later time. Nobody may change the bytes that were passed or returned.
  */
 public interface ObjectStore {
+    /** What is wrong with a store whose {@link #putIfAbsent} succeeds twice. */
+    String IGNORES_CONDITIONS =
+            "the store ignores conditional writes (If-None-Match), so two restores could both be promoted; use one that honours them";
+
     /** Replaces any object of that name. */
     CompletableFuture<Void> put(String name, byte[] content);
 
@@ -29,7 +33,12 @@ public interface ObjectStore {
      * The last parts of the names of the objects and folders directly inside a folder, sorted as text. The top is "". A
      * folder whose objects have all been deleted may still be listed.
      */
-    CompletableFuture<List<String>> list(String folder);
+    default CompletableFuture<List<String>> list(String folder) {
+        return list(folder, "");
+    }
+
+    /** Only those whose last parts sort after this text. A bucket then needn't go through the others. */
+    CompletableFuture<List<String>> list(String folder, String after);
 
     /** Succeeds also if there is no such object. */
     CompletableFuture<Void> delete(String name);

@@ -29,7 +29,12 @@ public final class Archives implements Function<String, ObjectStore> {
     /** @throws IllegalArgumentException if it isn't the address of a store */
     @Override
     public ObjectStore apply(String url) {
-        return open.computeIfAbsent(url, _ -> new EncryptedStore(new FolderStore(folderAt(url)), key, workers));
+        return open.computeIfAbsent(
+                url,
+                _ -> new EncryptedStore(
+                        url.startsWith("s3:") ? new BucketStore(url, System.getenv()) : new FolderStore(folderAt(url)),
+                        key,
+                        workers));
     }
 
     private Path folderAt(String url) {
@@ -40,6 +45,7 @@ public final class Archives implements Function<String, ObjectStore> {
             return home.resolve(url);
         }
         throw new IllegalArgumentException(
-                "an archive's address is the full path of a folder that all nodes share, not " + url);
+                "an archive's address is a bucket's, which starts with s3://, or the full path of a folder that all nodes share, not "
+                        + url);
     }
 }

@@ -18,13 +18,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.host.ObjectStore;
-import pay.tessaly.cluster.host.StoreException;
 
 /**
  * Objects as files, in a folder that several processes or machines may share. Each is written and synced under a hidden
@@ -33,32 +28,17 @@ import pay.tessaly.cluster.host.StoreException;
  */
 public final class FolderStore implements ObjectStore {
     private static final int THREADS = 16;
-    private static final long IDLE_S = 60;
-
-    /** On a volume that hangs, further calls fail at once, so that they hold no memory. */
-    private static final int MAX_WAITING_CALLS = 256;
 
     /** The JDK copies through a native buffer of the transfer's size, and keeps that buffer for the thread. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
-    private interface Io<T> {
-        T run() throws IOException;
-    }
-
     private final Path root;
     private final Set<Path> durableFolders = ConcurrentHashMap.newKeySet();
-    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
-            IDLE_S,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_WAITING_CALLS),
-            Thread.ofPlatform().name("archive").daemon().factory());
+    private final StoreThreads threads = new StoreThreads(THREADS);
 
     public FolderStore(Path folder) {
         root = folder.toAbsolutePath().normalize();
         durableFolders.add(root);
-        threads.allowCoreThreadTimeOut(true);
     }
 
     @Override
@@ -91,11 +71,11 @@ public final class FolderStore implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<List<String>> list(String folder) {
+    public CompletableFuture<List<String>> list(String folder, String after) {
         return call("list", folder, () -> {
             try (Stream<Path> children = Files.list(root.resolve(folder))) {
                 return children.map(child -> String.valueOf(child.getFileName()))
-                        .filter(child -> !child.startsWith("."))
+                        .filter(child -> !child.startsWith(".") && child.compareTo(after) > 0)
                         .sorted()
                         .toList();
             } catch (NoSuchFileException _) {
@@ -176,25 +156,14 @@ public final class FolderStore implements ObjectStore {
         }
     }
 
-    private <T> CompletableFuture<T> call(String verb, String name, Io<T> io) {
-        CompletableFuture<T> outcome = new CompletableFuture<>();
-        try {
-            threads.execute(() -> Fatal.runOrHalt(() -> {
-                try {
-                    outcome.complete(io.run());
-                } catch (IOException | UncheckedIOException failure) {
-                    String why = Files.isDirectory(root) ? failure.toString() : "there is no folder " + root;
-                    outcome.completeExceptionally(unavailable(verb, name, why));
-                }
-            }));
-        } catch (RejectedExecutionException _) {
-            outcome.completeExceptionally(unavailable(verb, name, MAX_WAITING_CALLS + " calls wait for the volume"));
-        }
-        return outcome;
-    }
-
-    private StoreException unavailable(String verb, String name, String why) {
-        return new StoreException(
-                StoreException.Kind.UNAVAILABLE, "can't " + verb + ' ' + root.resolve(name) + ": " + why);
+    private <T> CompletableFuture<T> call(String verb, String name, StoreThreads.Io<T> io) {
+        return threads.call(verb + ' ' + root.resolve(name), () -> {
+            try {
+                return io.run();
+            } catch (IOException | UncheckedIOException failure) {
+                throw new IOException(
+                        Files.isDirectory(root) ? failure.toString() : "there is no folder " + root, failure);
+            }
+        });
     }
 }

@@ -36,8 +36,8 @@ public final class EncryptedStore implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<List<String>> list(String folder) {
-        return store.list(folder);
+    public CompletableFuture<List<String>> list(String folder, String after) {
+        return store.list(folder, after);
     }
 
     @Override

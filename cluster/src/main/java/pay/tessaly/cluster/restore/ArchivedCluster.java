@@ -1,8 +1,8 @@
 package pay.tessaly.cluster.restore;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +21,11 @@ import pay.tessaly.cluster.store.ShardFiles;
 
 /** What a store has of one cluster, in its newest epoch. The cluster may still be adding to it. */
 public final class ArchivedCluster {
-    private static final int SEGMENTS_AT_ONCE = 4;
+    /** Of each shard that is being fetched. */
+    private static final long BYTES_AHEAD = 16 << 20;
+
+    private static final int MAX_SEGMENTS_AHEAD = 64;
+    private static final int LISTINGS_AT_ONCE = 128;
 
     private final BlockingStore store;
     private final Names names;
@@ -62,8 +66,19 @@ public final class ArchivedCluster {
                 .orElseThrow(() -> BlockingStore.missing(epoch.placements()));
     }
 
-    Optional<Base.Name> newestBase(int shard) {
-        return last(Base.Name.allIn(store.list(epoch.bases(shard)), shard));
+    /** By shard, for those that have one. */
+    Map<Integer, Base.Name> newestBases(List<Integer> shards) {
+        Map<Integer, Base.Name> newest = new TreeMap<>();
+        for (List<Integer> some :
+                shards.stream().gather(Gatherers.windowFixed(LISTINGS_AT_ONCE)).toList()) {
+            var listings = some.stream()
+                    .map(shard -> store.startList(epoch.bases(shard)))
+                    .toList()
+                    .iterator();
+            some.forEach(shard -> last(Base.Name.allIn(store.join(listings.next()), shard))
+                    .ifPresent(base -> newest.put(shard, base)));
+        }
+        return newest;
     }
 
     List<Long> runs() {
@@ -111,21 +126,21 @@ public final class ArchivedCluster {
             throw new RestoreException("the object in " + owner.history(shard) + " that holds byte " + reached
                     + " of the shard's history is missing from the archive");
         }
-        for (List<Segment.Name> batch : segments.stream()
-                .gather(Gatherers.windowFixed(SEGMENTS_AT_ONCE))
-                .toList()) {
-            Iterator<Optional<Segment>> fetched = store.findAll(
-                            batch.stream().map(name -> name.in(owner)).toList(), Segment::read)
-                    .iterator();
-            for (Segment.Name name : batch) {
-                Segment segment = fetched.next().orElseThrow(() -> BlockingStore.missing(name.in(owner)));
-                if (segment.isInherited()) {
-                    Names predecessor =
-                            new Names(store.get(owner.predecessor(), Mark::read).by());
-                    readHistory(predecessor, shard, Math.max(from, name.from()), Math.min(upTo, name.to()), sink);
-                } else {
-                    sink.accept(segment);
-                }
+        ArrayDeque<CompletableFuture<Optional<Segment>>> ahead = new ArrayDeque<>();
+        ArrayDeque<Segment.Name> unasked = new ArrayDeque<>(segments);
+        for (Segment.Name name : segments) {
+            while (!unasked.isEmpty()
+                    && ahead.size() < MAX_SEGMENTS_AHEAD
+                    && unasked.getFirst().from() < name.from() + BYTES_AHEAD) {
+                ahead.add(store.startFind(unasked.remove().in(owner), Segment::read));
+            }
+            Segment segment = store.join(ahead.remove()).orElseThrow(() -> BlockingStore.missing(name.in(owner)));
+            if (segment.isInherited()) {
+                Names predecessor =
+                        new Names(store.get(owner.predecessor(), Mark::read).by());
+                readHistory(predecessor, shard, Math.max(from, name.from()), Math.min(upTo, name.to()), sink);
+            } else {
+                sink.accept(segment);
             }
         }
     }

@@ -44,10 +44,10 @@ public final class BlockingStore {
         return new Call<>(() -> store.list(folder)).start();
     }
 
-    /** Any copy that is there already counts. */
-    void putIfAbsent(String name, Encodable content) {
+    /** Any copy that is there already counts, and makes it return false. */
+    boolean putIfAbsent(String name, Encodable content) {
         byte[] bytes = content.toBytes();
-        var _ = join(new Call<>(() -> store.putIfAbsent(name, bytes)).start());
+        return join(new Call<>(() -> store.putIfAbsent(name, bytes)).start());
     }
 
     <T> Optional<T> find(String name, Function<Decoder, T> form) {

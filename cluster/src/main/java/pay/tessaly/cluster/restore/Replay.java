@@ -3,12 +3,12 @@ package pay.tessaly.cluster.restore;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -33,6 +33,14 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
      * @param lastEntry by shard
      */
     public record Reach(Map<Long, Long> lastObjects, IntToLongFunction lastEntry) {}
+
+    /**
+     * What {@link #load} reads.
+     *
+     * @param bases by shard
+     * @param reliedOn by shard, an entry that was stored
+     */
+    public record Start(Map<Integer, Base.Name> bases, Reach reach, IntToLongFunction reliedOn) {}
 
     private final ArchivedCluster cluster;
     private final Placement placement;
@@ -61,12 +69,8 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
         return shards.get(id - 1);
     }
 
-    /**
-     * Brings every shard at least as far as the archive went when this was called, and saves that in the work folder.
-     *
-     * @throws RestoreException if an object that is needed for that is missing or damaged
-     */
-    public void load() {
+    /** As far as the archive goes just now. It fetches nothing large, so a running cluster changes little meanwhile. */
+    public Start newestStart() {
         Map<Integer, Long> reliedOn = new HashMap<>();
         cluster.lastObjects().forEach(last -> {
             if (last.placement() > placement.version()) {
@@ -75,23 +79,35 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
             last.counted()
                     .forEach(each -> reliedOn.merge(each.shard(), each.entry().index(), Math::max));
         });
-        Map<Integer, Base.Name> bases = new ConcurrentSkipListMap<>();
-        foreground.forEach(shards, replay -> {
-            int id = replay.shard().id();
-            cluster.newestBase(id).ifPresent(base -> bases.put(id, base));
-            replay.start(bases.get(id));
-        });
-        Reach reach = present();
+        Map<Integer, Base.Name> bases = cluster.newestBases(
+                shards.stream().map(replay -> replay.shard().id()).toList());
+        Reach reach = present(bases.values());
         for (Base.Name base : bases.values()) {
             if (reach.lastObjects.getOrDefault(base.log().run(), -1L)
                     < base.log().number()) {
                 throw BlockingStore.missing(base.log().in(cluster.epoch()));
             }
         }
-        catchUp(shards, reach, foreground::forEach, _ -> {});
+        return new Start(bases, reach, shard -> reliedOn.getOrDefault(shard, 0L));
+    }
+
+    /**
+     * Brings every shard that far, and saves it in the work folder.
+     *
+     * @throws RestoreException if an object that is needed for that is missing or damaged
+     */
+    public void load(Start start) {
+        foreground.forEach(
+                shards, replay -> replay.start(start.bases.get(replay.shard().id())));
+        catchUp(shards, start.reach, foreground::forEach, _ -> {});
         foreground.forEach(shards, ShardReplay::save);
+        requireWhole(start.reliedOn);
+    }
+
+    /** @param reliedOn by shard, the entry that it must have come to */
+    public void requireWhole(IntToLongFunction reliedOn) {
         shards.forEach(replay ->
-                requireWhole(replay, reliedOn.getOrDefault(replay.shard().id(), 0L)));
+                requireWhole(replay, reliedOn.applyAsLong(replay.shard().id())));
     }
 
     private void requireWhole(ShardReplay<M> replay, long reliedOn) {
@@ -112,9 +128,12 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
         }
     }
 
-    /** As far as the archive goes just now. */
-    public Reach present() {
-        return new Reach(cluster.logEnds(byRun(shards).keySet()), _ -> Long.MAX_VALUE);
+    /** As far as these bases' logs go just now. */
+    public Reach present(Collection<Base.Name> bases) {
+        return new Reach(
+                cluster.logEnds(
+                        bases.stream().map(base -> base.log().run()).distinct().toList()),
+                _ -> Long.MAX_VALUE);
     }
 
     /**

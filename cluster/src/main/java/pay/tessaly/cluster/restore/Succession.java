@@ -10,6 +10,7 @@ import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.archive.layout.Segment;
 import pay.tessaly.cluster.archive.layout.StoredPlacement;
+import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.store.ShardFiles;
 
 /**
@@ -68,6 +69,15 @@ public final class Succession {
 
     private Optional<Names> named(String mark) {
         return store.find(mark, Mark::read).map(found -> new Names(found.by()));
+    }
+
+    /** The nodes have tested their store, but this may be a copy in another. */
+    public void requireConditionalWrites(ArchivedCluster old) {
+        Mark opened = mark(old.names().clusterId());
+        store.putIfAbsent(old.names().opened(), opened);
+        if (store.putIfAbsent(old.names().opened(), opened)) {
+            throw new RestoreException(ObjectStore.IGNORES_CONDITIONS);
+        }
     }
 
     /** Returns once the old cluster can confirm nothing more, and start no write to the gateway. */

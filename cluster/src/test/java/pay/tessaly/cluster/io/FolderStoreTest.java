@@ -27,6 +27,7 @@ class FolderStoreTest {
         Files.createFile(folder.resolve("log/.the-draft-of-a-killed-node"));
         assertThat(store.list("").join()).containsExactly("log");
         assertThat(store.list("log").join()).containsExactly("a", "b");
+        assertThat(store.list("log", "a").join()).containsExactly("b");
         assertThat(store.list("base").join()).isEmpty();
         assertThat(store.get("log/a").join().orElseThrow()).containsExactly(3);
         store.delete("log/a").join();

@@ -2,6 +2,7 @@ package pay.tessaly.engine.backup;
 
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
@@ -15,15 +16,17 @@ import pay.tessaly.engine.shard.ShardKinds;
 public final class CutOrder {
     private CutOrder() {}
 
-    /** Each group is copied after the one before. A group may be empty. */
+    /** Each group is copied after the one before. */
     public static List<List<Shard>> of(Placement placement) {
         List<Shard> ledgers = placement.shards(ShardKinds.LEDGER);
         List<Shard> checkouts = placement.shards(ShardKinds.CHECKOUT);
         Predicate<Shard> isFilling = shard -> placement.splits().isAt(shard.id(), Split.Stage.FILLING);
-        return List.of(
-                ledgers.subList(0, 1),
-                ledgers.subList(1, ledgers.size()),
-                checkouts.stream().filter(isFilling).toList(),
-                checkouts.stream().filter(isFilling.negate()).toList());
+        return Stream.of(
+                        ledgers.subList(0, 1),
+                        ledgers.subList(1, ledgers.size()),
+                        checkouts.stream().filter(isFilling).toList(),
+                        checkouts.stream().filter(isFilling.negate()).toList())
+                .filter(group -> !group.isEmpty())
+                .toList();
     }
 }

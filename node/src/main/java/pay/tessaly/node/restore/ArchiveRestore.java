@@ -2,6 +2,7 @@ package pay.tessaly.node.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import pay.tessaly.cluster.restore.Replay;
 import pay.tessaly.cluster.restore.RestoreException;
 import pay.tessaly.cluster.restore.ShardReplay;
 import pay.tessaly.cluster.restore.Succession;
+import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.node.ShardStates;
 
@@ -84,9 +86,10 @@ public final class ArchiveRestore {
      * cluster that still runs is sealed only if its archive can be read.
      */
     public Copy takeOver(Disk work, long newClusterId, Runnable beforeSeal) {
+        succession.requireConditionalWrites(cluster);
         var _ = untilSteady(() -> {
             try (Replay<OfflineShard> replay = open(placement(), work)) {
-                replay.load();
+                replay.load(replay.newestStart());
                 return true;
             }
         });
@@ -105,13 +108,21 @@ public final class ArchiveRestore {
     private Copy read(Disk work, long newClusterId, boolean mayBeRunning) {
         Placement placement = placement();
         try (Replay<OfflineShard> replay = open(placement, work)) {
-            replay.load();
+            // All is settled before anything is read, or a slow reading would lengthen the next, and be spoiled by a
+            // new leader.
+            Replay.Start start = replay.newestStart();
+            List<Replay.Reach> reaches = new ArrayList<>();
+            if (mayBeRunning) {
+                CutOrder.of(placement)
+                        .forEach(_ -> reaches.add(replay.present(start.bases().values())));
+                requireSameSplits(placement);
+            }
+            replay.load(start);
             Cut cut = new Cut(placement, replay, foreground.wallMs());
             Map<Integer, Long> historyEnds = new HashMap<>();
             replay.shards().forEach(shard -> historyEnds.put(shard.shard().id(), shard.historyEnd()));
             if (mayBeRunning) {
-                cut.align(replay::present);
-                requireSameSplits(placement);
+                cut.align(reaches);
             }
             cut.check();
             cut.acknowledge();

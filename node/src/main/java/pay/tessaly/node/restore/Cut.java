@@ -3,7 +3,6 @@ package pay.tessaly.node.restore;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Placement;
@@ -49,22 +48,17 @@ final class Cut {
 
     /**
      * A running cluster's archive can't be read at one moment. So the shards are read on in the {@link CutOrder}, and what the
-     * outboxes would drop meanwhile is posted here first. Where each group ends is settled before any is read, or a slow reading
-     * would lengthen the next.
+     * outboxes would drop meanwhile is posted here first.
+     *
+     * @param reaches for each group, and each found after the one before
      */
-    void align(Supplier<Replay.Reach> nextReach) {
-        List<List<Shard>> groups = CutOrder.of(placement).stream()
-                .filter(group -> !group.isEmpty())
-                .toList();
-        Iterator<Replay.Reach> reaches =
-                groups.stream().map(_ -> nextReach.get()).toList().iterator();
-        for (List<Shard> group : groups) {
-            List<ShardReplay<OfflineShard>> shards =
-                    group.stream().map(Shard::id).map(replay::shard).toList();
+    void align(List<Replay.Reach> reaches) {
+        Iterator<Replay.Reach> reach = reaches.iterator();
+        for (List<Shard> group : CutOrder.of(placement)) {
             Consumer<ShardReplay<OfflineShard>> post =
                     group.getFirst().kind().equals(ShardKinds.CHECKOUT) ? this::postOwed : _ -> {};
             checkouts.forEach(post);
-            replay.catchUp(shards, reaches.next(), post);
+            replay.catchUp(group.stream().map(Shard::id).map(replay::shard).toList(), reach.next(), post);
         }
     }
 

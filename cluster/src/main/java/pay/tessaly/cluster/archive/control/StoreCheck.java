@@ -17,7 +17,7 @@ import pay.tessaly.cluster.host.StoreException;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
- * Tests a store before the cluster depends on it. One node writes a new object, and every member must then read that one
+ * Tests a store before the cluster depends on it. One node writes a new object, which the store must refuse a second time. Every member must then read that one
  * and write one of its own. A path that each node has on its own disk would otherwise pass for a shared folder.
  */
 public final class StoreCheck implements NodeReports.Question {
@@ -121,14 +121,21 @@ public final class StoreCheck implements NodeReports.Question {
                                     : "no answer from " + String.join(", ", unheard) + ". Every member must be running,"
                                             + " and reach " + url + "; start or remove one that is down",
                             true)));
+            byte[] mark = mark();
             ObjectStore.then(
-                    store.putIfAbsent(probe, mark()),
+                    store.putIfAbsent(probe, mark).thenCompose(_ -> store.putIfAbsent(probe, mark)),
                     loop,
-                    _ -> {
-                        reactor.view().newest().members().forEach(member -> unheard.add(member.name()));
-                        ask();
-                    },
+                    this::onSecondWrite,
                     this::fail);
+        }
+
+        private void onSecondWrite(boolean isWritten) {
+            if (isWritten) {
+                finish(obstacleOn(self, ObjectStore.IGNORES_CONDITIONS));
+            } else {
+                reactor.view().newest().members().forEach(member -> unheard.add(member.name()));
+                ask();
+            }
         }
 
         private void ask() {

@@ -8,7 +8,7 @@ import pay.tessaly.base.FeatureLevel;
 
 /**
  * Whole records of a shard's history, with plain checksums. A segment ends with the first record that reaches the next
- * multiple of the segment size, so every leader makes the same ones. Each is stored after the one before it.
+ * multiple of the segment size, so every leader makes the same ones. Each is stored after all but the last few before it.
  *
  * @param from the position of its first record
  */
@@ -16,6 +16,11 @@ public record Segment(long from, byte[] records) implements Encodable {
     public record Name(int shard, long from, long to) {
         public String in(Names names) {
             return names.history(shard) + '/' + Names.digits(from) + '-' + Names.digits(to);
+        }
+
+        /** What the names of those from this position on sort after. */
+        public static String before(long position) {
+            return Names.digits(position);
         }
 
         /** Those in a listing of {@link Names#history}, oldest first. */

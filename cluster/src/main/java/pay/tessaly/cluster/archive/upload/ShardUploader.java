@@ -3,7 +3,6 @@ package pay.tessaly.cluster.archive.upload;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -21,7 +20,7 @@ import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.cluster.store.Snapshot;
 
 /**
- * Uploads a shard's history a segment at a time, then a base, and from that base on hands each entry to the node's log.
+ * Uploads a shard's history in segments, then a base, and from that base on hands each entry to the node's log.
  * A new leader can't know what its predecessor stored, so it starts with a base of its own. All that it uploads has
  * committed, and every replica has the same bytes, so a leader that was replaced does no harm by going on.
  */
@@ -61,13 +60,16 @@ public final class ShardUploader implements Uploader {
     private final Term term;
     private final Loop loop;
     private final StoreCalls calls;
+    private final SegmentUploads segments;
     private final int shard;
     private final int raftTerm;
 
     /** Null until the first base is made, and again after the node's log was full. */
     private @Nullable Chain chain;
 
+    /** Of those that are stored or under way. */
     private long segmentsEnd = UNKNOWN;
+
     private long archived = NOTHING;
     private long nextBaseMs;
     private boolean busy;
@@ -79,6 +81,7 @@ public final class ShardUploader implements Uploader {
         shard = term.shard();
         raftTerm = term.store().log().applied().term();
         calls = uplink.calls(loop, term.isOn());
+        segments = new SegmentUploads(uplink, calls, shard);
     }
 
     @Override
@@ -95,12 +98,15 @@ public final class ShardUploader implements Uploader {
         if (busy) {
             return;
         }
+        long historyEnd = historyEnd();
         if (segmentsEnd == UNKNOWN) {
             busy = true;
-            whenPlaced(() -> findSegmentsEnd(this::goOnFrom));
-        } else if (historyEnd() >= Segment.limit(segmentsEnd, uplink.setting().segmentBytes())) {
-            busy = true;
-            uploadSegment();
+            whenPlaced(() -> segments.findEnd(historyEnd, this::goOnFrom));
+        } else if (historyEnd >= Segment.limit(segmentsEnd, uplink.setting().segmentBytes())) {
+            if (segments.hasRoom()) {
+                busy = true;
+                uploadSegment();
+            }
         } else if (isBaseDue()) {
             busy = true;
             uploadBase();
@@ -146,21 +152,14 @@ public final class ShardUploader implements Uploader {
                         .workingCount();
     }
 
-    /** Where the first segment starts that the archive lacks. */
-    private void findSegmentsEnd(LongConsumer then) {
-        calls.list(uplink.names().history(shard), listing -> {
-            List<Segment.Name> segments = Segment.Name.allIn(listing, shard);
-            then.accept(
-                    segments.isEmpty() ? ShardFiles.START : segments.getLast().to());
-        });
-    }
-
     private void uploadSegment() {
         long from = segmentsEnd;
         readHistory(Segment.limit(from, uplink.setting().segmentBytes()), segment -> {
-            String name = segment.name(shard).in(uplink.names());
-            long to = segment.to();
-            offReactor(segment::toBytes, content -> calls.putIfAbsent(name, content, () -> goOnFrom(to)));
+            Segment.Name name = segment.name(shard);
+            offReactor(segment::toBytes, content -> {
+                segments.start(name, content, () -> term.guard().execute(this::tick));
+                goOnFrom(name.to());
+            });
         });
     }
 
@@ -184,11 +183,12 @@ public final class ShardUploader implements Uploader {
         long madeMs = loop.nowMs();
         CompletableFuture<Boolean> hasLog = new CompletableFuture<>();
         uplink.log.writeObject(() -> hasLog.complete(true));
+        CompletableFuture<?> isFounded = CompletableFuture.allOf(hasLog, segments.allStored());
         readHistory(
                 snapshot.historyEnd(),
                 tail -> offReactor(
                         new Base(lineage, snapshot.image(), tail)::toBytes,
-                        content -> hasLog.thenRun(() -> loop.execute(
+                        content -> isFounded.thenRun(() -> loop.execute(
                                 () -> calls.put(name.in(uplink.epoch()), content, () -> onBase(continued, madeMs))))));
     }
 
@@ -235,6 +235,6 @@ public final class ShardUploader implements Uploader {
 
     @Override
     public long historyLeft() {
-        return Math.max(0, historyEnd() - Math.max(ShardFiles.START, segmentsEnd));
+        return Math.max(0, historyEnd() - Math.max(ShardFiles.START, segments.storedUpTo(segmentsEnd)));
     }
 }

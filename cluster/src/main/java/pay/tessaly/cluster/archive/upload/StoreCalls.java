@@ -55,6 +55,10 @@ public final class StoreCalls {
         new Call<>(() -> store.list(folder), 0, then).send();
     }
 
+    void list(String folder, String after, Consumer<List<String>> then) {
+        new Call<>(() -> store.list(folder, after), 0, then).send();
+    }
+
     public void delete(String name, Runnable then) {
         new Call<>(() -> store.delete(name), 0, _ -> then.run()).send();
     }

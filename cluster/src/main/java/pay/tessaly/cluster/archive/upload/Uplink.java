@@ -131,6 +131,12 @@ public final class Uplink {
                 .reduce(Math.max(log.waitedMs(nowMs), lease.isSilent(nowMs) ? lease.ageMs(nowMs) : 0), Math::max);
     }
 
+    long shardsWithOldHistory() {
+        return progress.values().stream()
+                .filter(shard -> shard.historyLeft > setting.segmentBytes())
+                .count();
+    }
+
     public List<Progress> progress() {
         return List.copyOf(progress.values());
     }

@@ -28,6 +28,7 @@ public final class MemoryStore {
     private long leastUs = 500;
     private long mostUs = 5_000;
     private double faultShare;
+    private boolean ignoresConditions;
 
     public MemoryStore(Timeline time) {
         this.time = time;
@@ -61,6 +62,11 @@ public final class MemoryStore {
         return () -> unwritable = _ -> false;
     }
 
+    /** From now on it overwrites what it is told not to, as some stores do. */
+    public void ignoreConditions() {
+        ignoresConditions = true;
+    }
+
     /** These clients read from an empty folder in its place. Returns what ends that. */
     public Runnable unmount(Predicate<String> clients) {
         unmountedAt = clients;
@@ -82,7 +88,9 @@ public final class MemoryStore {
 
             @Override
             public CompletableFuture<Boolean> putIfAbsent(String name, byte[] content) {
-                return write(client, name, () -> objects.putIfAbsent(name, content) == null);
+                return ignoresConditions
+                        ? put(name, content).thenApply(_ -> true)
+                        : write(client, name, () -> objects.putIfAbsent(name, content) == null);
             }
 
             @Override
@@ -92,8 +100,8 @@ public final class MemoryStore {
             }
 
             @Override
-            public CompletableFuture<List<String>> list(String folder) {
-                return call(client, "listings", () -> namesIn(folder.isEmpty() ? "" : folder + '/'));
+            public CompletableFuture<List<String>> list(String folder, String after) {
+                return call(client, "listings", () -> namesIn(folder.isEmpty() ? "" : folder + '/', after));
             }
 
             @Override
@@ -104,9 +112,10 @@ public final class MemoryStore {
         };
     }
 
-    private List<String> namesIn(String prefix) {
+    private List<String> namesIn(String prefix, String after) {
         return objects.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
                 .map(name -> name.substring(prefix.length()).split("/", 2)[0])
+                .filter(name -> name.compareTo(after) > 0)
                 .distinct()
                 .sorted()
                 .toList();

@@ -1,0 +1,93 @@
+package pay.tessaly.cluster.archive.upload;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import pay.tessaly.cluster.archive.layout.Segment;
+import pay.tessaly.cluster.store.ShardFiles;
+
+/** One leader's uploads of history. They overlap and count in order, so the store has no gap but among its last few segments. */
+final class SegmentUploads {
+    /** It is part of the archive's form: every leader relies on its predecessors having had no more under way. */
+    private static final int MAX_AT_ONCE = 4;
+
+    /** A node's shards share so many, but each may always have one. */
+    private static final int NODE_AT_ONCE = 8;
+
+    /** How many segments before the history's end a new leader's listing starts. */
+    private static final long LOOK_BACK = 64;
+
+    private static final class Upload {
+        final long from;
+        boolean isDone;
+
+        Upload(long from) {
+            this.from = from;
+        }
+    }
+
+    private final Uplink uplink;
+    private final StoreCalls calls;
+    private final int shard;
+    private final ArrayDeque<Upload> underWay = new ArrayDeque<>();
+    private CompletableFuture<Boolean> allStored = CompletableFuture.completedFuture(true);
+
+    SegmentUploads(Uplink uplink, StoreCalls calls, int shard) {
+        this.uplink = uplink;
+        this.calls = calls;
+        this.shard = shard;
+    }
+
+    /** Where the first segment starts that the archive lacks. */
+    void findEnd(long historyEnd, LongConsumer then) {
+        listFrom(Math.max(0, historyEnd - LOOK_BACK * uplink.setting().segmentBytes()), then);
+    }
+
+    private void listFrom(long position, LongConsumer then) {
+        calls.list(uplink.names().history(shard), Segment.Name.before(position), listing -> {
+            List<Segment.Name> segments = Segment.Name.allIn(listing, shard);
+            int sure = Math.max(0, segments.size() - MAX_AT_ONCE);
+            if (sure == 0 && position > 0) {
+                listFrom(0, then);
+                return;
+            }
+            long end = sure == 0 ? ShardFiles.START : segments.get(sure - 1).to();
+            for (Segment.Name next : segments.subList(sure, segments.size())) {
+                end = next.from() == end ? next.to() : end;
+            }
+            then.accept(end);
+        });
+    }
+
+    boolean hasRoom() {
+        return underWay.size() < Math.clamp(NODE_AT_ONCE / Math.max(1, uplink.shardsWithOldHistory()), 1, MAX_AT_ONCE);
+    }
+
+    /** @param then is run when there may be room again */
+    void start(Segment.Name name, byte[] content, Runnable then) {
+        Upload upload = new Upload(name.from());
+        allStored = underWay.isEmpty() ? new CompletableFuture<>() : allStored;
+        underWay.add(upload);
+        calls.putIfAbsent(name.in(uplink.names()), content, () -> {
+            upload.isDone = true;
+            while (!underWay.isEmpty() && underWay.getFirst().isDone) {
+                underWay.remove();
+            }
+            if (underWay.isEmpty()) {
+                allStored.complete(true);
+            }
+            then.run();
+        });
+    }
+
+    /** It completes when none is under way. */
+    CompletableFuture<Boolean> allStored() {
+        return allStored;
+    }
+
+    /** @param startedUpTo where the last one ends that was started */
+    long storedUpTo(long startedUpTo) {
+        return underWay.isEmpty() ? startedUpTo : underWay.getFirst().from;
+    }
+}
