@@ -108,11 +108,8 @@ public final class NodeCommand implements Callable<Integer> {
         Server server = new Server(
                 config,
                 host,
-                reactor -> options.gatewayUrls().stream()
-                        .map(url -> endpoint(loops.get(reactor), url, Protocol.NEGOTIATED))
-                        .toList(),
-                (reactor, origin) ->
-                        new HttpReceiver(HttpClient.forNotices(loops.get(reactor), origin, Fatal::runOrHalt)),
+                (reactor, url) -> endpoint(loops.get(reactor), url, Protocol.NEGOTIATED),
+                (reactor, origin) -> new Connected(HttpClient.forNotices(loops.get(reactor), origin, Fatal::runOrHalt)),
                 SandboxRoutes.at(
                         System.getenv(SandboxRoutes.URL_VARIABLE),
                         config.adminKey(),
@@ -169,10 +166,10 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url, Protocol protocol) {
-        return client(loop, url, protocol)::send;
+        return new Connected(client(loop, url, protocol));
     }
 
-    private record HttpReceiver(HttpClient client) implements Receiver {
+    private record Connected(HttpClient client) implements Receiver, HttpGateway.Endpoint {
         @Override
         public void send(Request request, long timeoutMs, Consumer<Response> then) {
             client.send(request, timeoutMs, then);

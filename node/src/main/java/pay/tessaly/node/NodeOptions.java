@@ -18,6 +18,7 @@ import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.io.PeerNetwork;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.replica.LossConsent;
+import pay.tessaly.engine.gateway.GatewayFlags;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
@@ -73,7 +74,8 @@ final class NodeOptions {
             required = true,
             split = ",",
             paramLabel = "URL",
-            description = "The card gateway. The number and order of several are fixed by init.")
+            description =
+                    "The card gateway. The number and order of several are fixed by init; `tpay gateways` adds more.")
     List<String> gateways;
 
     @Mixin
@@ -156,10 +158,9 @@ final class NodeOptions {
                                 confirmedGateways),
                         FeatureLevel.LATEST),
                 adminKey(),
-                bearerKey("TPAY_GATEWAY_KEY"),
+                new GatewayFlags(
+                        gatewayUrls, bearerKey("TPAY_GATEWAY_KEY"), declared.keyTtlMs(), declared.profile(), insecure),
                 read("TPAY_WEBHOOK_SECRET is wrong:", secret("TPAY_WEBHOOK_SECRET"), WebhookSecret::new),
-                declared.keyTtlMs(),
-                declared.profile(),
                 new Seal(secret("TPAY_CLUSTER_SECRET")),
                 accessLog);
     }
@@ -177,7 +178,7 @@ final class NodeOptions {
         return address;
     }
 
-    List<URI> gatewayUrls() {
+    private List<URI> gatewayUrls() {
         return gateways.stream()
                 .map(url -> read("--gateway", url, WebUrls::parseBase))
                 .toList();

@@ -1,8 +1,7 @@
 package pay.tessaly.node;
 
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.config.NodeConfig;
-import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.engine.gateway.GatewayFlags;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 
@@ -10,10 +9,9 @@ import pay.tessaly.engine.secret.WebhookSecret;
 public record ServerConfig(
         NodeConfig node,
         String adminKey,
-        String gatewayKey,
+        GatewayFlags gateways,
         WebhookSecret webhookSecret,
-        long gatewayKeyTtlMs,
-        @Nullable GatewayProfile gatewayProfile,
+
         Seal seal,
         boolean accessLog) {
     @Override

@@ -95,7 +95,7 @@ record ShardDuties(
                 feeds,
                 site.feed(),
                 feedSorter,
-                site.scheduler().meters());
+                site.meters());
         return new Duties(sagas)
                 .with(PartTag.RECONCILIATION, reconciling.lead(stint, sagas))
                 .with(

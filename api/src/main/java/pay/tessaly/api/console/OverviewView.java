@@ -143,8 +143,11 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
         object(
                 json,
                 name,
-                () -> readings.series(metric)
-                        .forEach((labels, cells) -> json.writeNumberProperty(labels.getFirst(), perSecond(cells[0]))));
+                () -> readings.series(metric).keySet().stream()
+                        .map(List::getFirst)
+                        .distinct()
+                        .forEach(first -> json.writeNumberProperty(
+                                first, rate(metric, labels -> labels.getFirst().equals(first)))));
     }
 
     private double rate(Metric metric, Predicate<List<String>> wanted) {

@@ -16,9 +16,9 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.EveryGateway;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -40,7 +40,7 @@ import pay.tessaly.money.saga.Verdict;
  * allow may have failed in the lost history and been made under another id, and one that they would fail may have been made.
  * So an id that they lack is first searched for at the gateway, and nothing is saved unless its terms agree.
  */
-public record ResentPayments(Function<Reactor, Gateway> gateways) implements PaymentWrites {
+public record ResentPayments(Function<Reactor, Gateways> gateways) implements PaymentWrites {
     private static final long SEARCH_AGAIN_MS = 1000;
 
     /** Afterwards every new payment is searched for, and repeats would swamp a slow gateway. */
@@ -227,7 +227,7 @@ public record ResentPayments(Function<Reactor, Gateway> gateways) implements Pay
     private void refuseUnlessResumed(Exchange exchange, RecoveryStage stage) {
         if (!stage.hasResumed()) {
             throw Problem.of(Verdict.ofUntraced(
-                    gateways.apply(exchange.reactor()).profile().promisesBounds()));
+                    gateways.apply(exchange.reactor()).weakestProfile().promisesBounds()));
         }
     }
 

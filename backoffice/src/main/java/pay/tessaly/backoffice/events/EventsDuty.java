@@ -63,8 +63,7 @@ public final class EventsDuty implements Duty {
         this.receivers = receivers;
         this.views =
                 event -> event.view(views, site.reactor().view().placement().settings());
-        stopMeasuring = site.scheduler()
-                .meters()
+        stopMeasuring = site.meters()
                 .watch(readings -> deliveries
                         .values()
                         .forEach(delivery -> readings.add(

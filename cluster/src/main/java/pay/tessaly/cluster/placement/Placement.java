@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -32,6 +34,7 @@ public final class Placement implements Encodable {
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final List<Shard> shards;
     private final NavigableMap<String, String> settings;
+    private final Map<Function<Placement, ?>, Object> derived = new ConcurrentHashMap<>();
     private final Map<String, List<Shard>> byKind;
     private final ClusterLevel level;
     private final Splits splits;
@@ -76,6 +79,13 @@ public final class Placement implements Encodable {
         Map<String, String> changed = new TreeMap<>(settings);
         changes.forEach((name, value) -> changed.compute(name, (_, _) -> value.isEmpty() ? null : value));
         return new Placement(clusterId, version + 1, founded, members.values(), shards, changed);
+    }
+
+    /** What this reader makes of it, worked out once. Any thread may ask. */
+    @SuppressWarnings("unchecked")
+    public <T> T derive(Function<Placement, T> reader) {
+        Object known = derived.get(reader);
+        return (T) (known != null ? known : derived.computeIfAbsent(reader, _ -> reader.apply(this)));
     }
 
     /** The settings whose names start so. */

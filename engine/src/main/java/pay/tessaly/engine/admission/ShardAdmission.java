@@ -3,7 +3,6 @@ package pay.tessaly.engine.admission;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
@@ -32,8 +31,7 @@ public final class ShardAdmission {
 
     private final Loop loop;
     private final Leader leader;
-    private final GatewayCapacity gateway;
-    private final ToIntFunction<String> placeOf;
+
     private final MemoryCaps caps;
 
     /** Until when each saga that was admitted ahead of its write may start. The oldest comes first. */
@@ -41,13 +39,10 @@ public final class ShardAdmission {
 
     private long nextSlowStepMs = Long.MIN_VALUE;
 
-    /** @param placeOf which of several gateways serves a checkout or a seller */
-    public ShardAdmission(
-            Loop loop, Leader leader, GatewayCapacity gateway, ToIntFunction<String> placeOf, MemoryCaps caps) {
+    public ShardAdmission(Loop loop, Leader leader, MemoryCaps caps) {
         this.loop = loop;
         this.leader = leader;
-        this.gateway = gateway;
-        this.placeOf = placeOf;
+
         this.caps = caps;
     }
 
@@ -70,7 +65,7 @@ public final class ShardAdmission {
         return untilMs != null && loop.nowMs() < untilMs;
     }
 
-    public @Nullable Answer checkout(String id, Order order) {
+    public @Nullable Answer checkout(String id, Order order, GatewayCapacity gateway) {
         if (redeem(id)) {
             return null;
         }
@@ -79,55 +74,53 @@ public final class ShardAdmission {
         String crowded = order.threeDSecure() == null ? null : gateway.whyCrowded(captures, timeoutMs, loop.nowMs());
         return crowded != null
                 ? Answer.overloaded(crowded)
-                : admit(true, id, Priority.AUTHORIZATION, 1 + captures, timeoutMs);
+                : admit(true, gateway, Priority.AUTHORIZATION, 1 + captures, timeoutMs);
     }
 
     /** The capture of a hold. Its goods may be shipped, so it must never time out in our own queue. */
-    public @Nullable Answer capture(Checkout hold) {
-        return capture(hold, hold.order().legCount(), hold.order().timeoutS() * 1000L);
+    public @Nullable Answer capture(Checkout hold, GatewayCapacity gateway) {
+        return capture(hold, gateway, hold.order().legCount(), hold.order().timeoutS() * 1000L);
     }
 
     /** The capture of one leg, which has no timeout of its own. */
-    public @Nullable Answer captureLeg(Checkout hold) {
-        return capture(hold, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer captureLeg(Checkout hold, GatewayCapacity gateway) {
+        return capture(hold, gateway, 1, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** Captures that are asked for before the shopper has passed come with the crowd's, in so far as it doesn't count them yet. */
-    private @Nullable Answer capture(Checkout hold, int legs, long timeoutMs) {
+    private @Nullable Answer capture(Checkout hold, GatewayCapacity gateway, int legs, long timeoutMs) {
         boolean swellsCrowd = hold.order().threeDSecure() != null
                 && hold.phase() == Checkout.Phase.AUTHORIZING
                 && Crowd.callsOf(Crowd.capturesOf(hold) + legs) > Crowd.callsOf(0);
         String crowded = swellsCrowd ? gateway.whyCrowded(legs, timeoutMs, loop.nowMs()) : null;
-        return crowded != null
-                ? Answer.overloaded(crowded)
-                : admit(false, hold.key(), Priority.CAPTURE, legs, timeoutMs);
+        return crowded != null ? Answer.overloaded(crowded) : admit(false, gateway, Priority.CAPTURE, legs, timeoutMs);
     }
 
-    public @Nullable Answer refunds(String checkout, int count) {
-        return admit(true, checkout, Priority.REFUND, count, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer refunds(GatewayCapacity gateway, int count) {
+        return admit(true, gateway, Priority.REFUND, count, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** One that a client asks for. */
-    public @Nullable Answer payout(String seller) {
-        return admit(true, seller, Priority.PAYOUT, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer payout(GatewayCapacity gateway) {
+        return admit(true, gateway, Priority.PAYOUT, 1, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** The cancel of a hold. */
-    public @Nullable Answer cancel(String id) {
-        return admit(false, id, Priority.VOID, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer cancel(GatewayCapacity gateway) {
+        return admit(false, gateway, Priority.VOID, 1, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** How many voids of expired holds may start now. They are accepted work, so no cap stops them. Ask again soon, since it starts slowly. */
-    public int takeSpare(int wanted) {
-        return takeSpare(Priority.VOID, wanted);
+    public int takeSpare(GatewayCapacity gateway, int wanted) {
+        return takeSpare(gateway, Priority.VOID, wanted);
     }
 
     /** The same, for a run's payouts, which are new work. */
-    public int takeSpareForRun(int wanted) {
-        return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(Priority.PAYOUT, wanted) : 0;
+    public int takeSpareForRun(GatewayCapacity gateway, int wanted) {
+        return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(gateway, Priority.PAYOUT, wanted) : 0;
     }
 
-    private int takeSpare(Priority priority, int wanted) {
+    private int takeSpare(GatewayCapacity gateway, Priority priority, int wanted) {
         boolean slow = leader.backlogMs() > PendingWrites.TARGET_DELAY_MS / 2;
         if (wanted <= 0 || (slow && loop.nowMs() < nextSlowStepMs)) {
             return 0;
@@ -139,10 +132,11 @@ public final class ShardAdmission {
         return granted;
     }
 
-    private @Nullable Answer admit(boolean newSaga, String owner, Priority priority, int calls, long timeoutMs) {
+    private @Nullable Answer admit(
+            boolean newSaga, GatewayCapacity gateway, Priority priority, int calls, long timeoutMs) {
         String why = whyFull(newSaga);
         if (why == null) {
-            why = gateway.admit(priority, placeOf.applyAsInt(owner), calls, timeoutMs, loop.nowMs());
+            why = gateway.admit(priority, 0, calls, timeoutMs, loop.nowMs());
         }
         return why == null ? null : Answer.overloaded(why);
     }

@@ -23,7 +23,7 @@ import pay.tessaly.money.saga.OperationRef;
 public final class AbsenceProof {
     private final CallDispatcher dispatcher;
     private final OperationRef ref;
-    private final int place;
+    private final GatewayScheduler scheduler;
     private final OwnRows rows;
     private final ArrayDeque<SearchCanary.Sample> awaited = new ArrayDeque<>(2);
     private long chosenMs = ShardFeed.NEVER;
@@ -34,8 +34,8 @@ public final class AbsenceProof {
     /** A canary from the feed that the search has just missed. */
     private SearchCanary.@Nullable Known suspect;
 
-    AbsenceProof(CallDispatcher dispatcher, OperationRef ref, int place) {
-        this.place = place;
+    AbsenceProof(CallDispatcher dispatcher, OperationRef ref, GatewayScheduler scheduler) {
+        this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.ref = ref;
         rows = new OwnRows(dispatcher, ref);
@@ -56,7 +56,7 @@ public final class AbsenceProof {
             sampleFeed(nowMs);
             if (awaited.isEmpty() && nowMs >= chosenAfterMs && (chosenMs < chosenAfterMs || vouchedMs() < wantedMs)) {
                 chosenMs = nowMs;
-                awaited.addAll(canaries().due(place, nowMs));
+                awaited.addAll(canaries().due(nowMs));
             }
         }
         while (!awaited.isEmpty() && awaited.getFirst().shown) {
@@ -68,11 +68,11 @@ public final class AbsenceProof {
     }
 
     private void sampleFeed(long nowMs) {
-        if (canaries().takeTurnAtFeed(place, nowMs)) {
+        if (canaries().takeTurnAtFeed(nowMs)) {
             dispatcher
                     .feed()
                     .lastRows(
-                            place,
+                            scheduler.place(),
                             last -> canaries()
                                     .addFromFeed(
                                             last.reversed().stream()
@@ -86,7 +86,7 @@ public final class AbsenceProof {
     private void settledIn(Settlements.Row row, Consumer<SearchCanary.Known> then) {
         OperationRef call = dispatcher.feed().references().parse(row.reference());
         if (call != null && !row.movement().type().isLateFact()) {
-            then.accept(new SearchCanary.Known(place, call, row.movement().id()));
+            then.accept(new SearchCanary.Known(call, row.movement().id()));
         }
     }
 
@@ -99,7 +99,7 @@ public final class AbsenceProof {
             checkRow(canary, known, then);
             return;
         }
-        gateway().searchAny(place, known.ref(), (gatewayResult, _) -> {
+        gateway().searchAny(known.ref(), (gatewayResult, _) -> {
             canary.shown |= gatewayResult.isOperation();
             missed = gatewayResult == GatewayResult.Nothing.NOT_FOUND;
             if (!canary.exists && (missed || gatewayResult == GatewayResult.Nothing.REFERENCE_TAKEN)) {
@@ -111,7 +111,7 @@ public final class AbsenceProof {
 
     /** A row may be of no operation, which no search would ever show. A read by id has no lag, so it tells. */
     private void checkRow(SearchCanary.Sample canary, SearchCanary.Known known, Consumer<GatewayResult> then) {
-        gateway().readAny(place, known.ref(), known.operation(), answer -> {
+        gateway().readAny(known.ref(), known.operation(), answer -> {
             boolean tells = answer.isOperation()
                     || answer == GatewayResult.Nothing.REJECTED
                     || answer == GatewayResult.Nothing.REFERENCE_TAKEN;
@@ -130,7 +130,7 @@ public final class AbsenceProof {
         }
         long askedMs = dispatcher.loop().nowMs();
         searchCanary(answer -> {
-            dispatcher.scheduler().observeUnqueued(answer, askedMs);
+            scheduler.observeUnqueued(answer, askedMs);
             if (dispatcher.mayCall() && (answer.isOperation() || answer == GatewayResult.Nothing.NOT_FOUND)) {
                 afterCanaries(madeByMs, search);
             }
@@ -154,7 +154,7 @@ public final class AbsenceProof {
         }
         return rows.haveSettled() || rows.haveUnknown()
                 ? ShardFeed.NEVER
-                : Math.max(shownUpToMs, dispatcher.feed().readToEndMs(place));
+                : Math.max(shownUpToMs, dispatcher.feed().readToEndMs(scheduler.place()));
     }
 
     /** After a search that was answered and empty: whether the call has made nothing, given that no copy could run after this time. */
@@ -163,10 +163,10 @@ public final class AbsenceProof {
     }
 
     private Gateway gateway() {
-        return dispatcher.scheduler().gateway();
+        return scheduler.gateway();
     }
 
     private SearchCanary canaries() {
-        return dispatcher.canaries();
+        return dispatcher.canariesAt(scheduler);
     }
 }

@@ -38,7 +38,7 @@ public final class CallDispatcher {
     /** A refund or payout first leaves a {@link Briefing} this long to arrive, since a copy would start its proof again. */
     private static final long BRIEFING_MS = 500;
 
-    private final GatewayScheduler scheduler;
+    private final Gateways gateways;
     private final Loop loop;
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
@@ -48,7 +48,7 @@ public final class CallDispatcher {
     private final LeaseWaiters leaseWaiters;
     private final CallGate gate;
     private final ShardFeed feed;
-    private final SearchCanary canaries;
+    private final List<SearchCanary> canaries = new ArrayList<>();
     private final Briefings briefings;
     private final LongProofs longProofs;
     private final Supplier<FeatureLevel> level;
@@ -64,7 +64,7 @@ public final class CallDispatcher {
     private boolean ended;
 
     public CallDispatcher(
-            GatewayScheduler scheduler,
+            Gateways gateways,
             ShardFeed feed,
             Loop loop,
             Leader leader,
@@ -73,14 +73,14 @@ public final class CallDispatcher {
             Function<String, @Nullable Saga> sagas,
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
-        leaseWaiters = new LeaseWaiters(leader, scheduler::enqueue);
+        leaseWaiters = new LeaseWaiters(leader, call -> call.scheduler.enqueue(call));
         gate = new CallGate(leader.gate());
         briefings = new Briefings(this, leader);
         this.feed = feed;
-        canaries = new SearchCanary(scheduler.gateway());
+
         longProofs = new LongProofs(spoiled, sagas, level, leader, loop);
         this.level = level;
-        this.scheduler = scheduler;
+        this.gateways = gateways;
         this.loop = loop;
         this.leader = leader;
         this.toNextLeader = toNextLeader;
@@ -267,7 +267,7 @@ public final class CallDispatcher {
         if (inFlightCall.isOwn(outcome.operation(), fingerprint)) {
             inFlightCall.decide(outcome);
         } else {
-            scheduler.meters().mismatchedCallback(outcome.ref());
+            inFlightCall.scheduler.mismatchedCallback(outcome.ref());
         }
     }
 
@@ -340,8 +340,8 @@ public final class CallDispatcher {
         return level.get();
     }
 
-    GatewayScheduler scheduler() {
-        return scheduler;
+    Gateways gateways() {
+        return gateways;
     }
 
     CaptureGatherer gatherer() {
@@ -357,8 +357,11 @@ public final class CallDispatcher {
         return longProofs;
     }
 
-    SearchCanary canaries() {
-        return canaries;
+    SearchCanary canariesAt(GatewayScheduler scheduler) {
+        while (canaries.size() <= scheduler.place()) {
+            canaries.add(new SearchCanary(gateways.at(canaries.size()).gateway()));
+        }
+        return canaries.get(scheduler.place());
     }
 
     public ShardFeed feed() {
@@ -366,8 +369,7 @@ public final class CallDispatcher {
     }
 
     public AbsenceProof absenceProof(GatewayCall call) {
-        return new AbsenceProof(
-                this, call.ref(), call.place(scheduler().gateway().count()));
+        return new AbsenceProof(this, call.ref(), gateways.of(call));
     }
 
     LeaseWaiters leaseWaiters() {

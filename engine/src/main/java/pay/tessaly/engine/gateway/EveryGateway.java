@@ -15,21 +15,23 @@ import pay.tessaly.money.saga.OperationRef;
  * Looks for an operation whose saga a restore has lost, and with it the choice of its gateway. A checkout is at the one that its
  * id hashes to. A payout may be at any, so it counts as absent only if each has said so.
  */
-public record EveryGateway(Gateway gateway) {
+public record EveryGateway(Gateways gateways) {
     private record Answer(GatewayResult result, List<GatewayOperation> operations) {}
 
     /** Like {@link Gateway#searchAny}. If several have operations, it gives those of the one that has got furthest. */
     public void search(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
         askEach(
                 ref,
-                (place, done) -> gateway.searchAny(
-                        place,
-                        ref,
-                        (result, found) -> done.accept(new Answer(
-                                result,
-                                found.stream()
-                                        .map(each -> each.at(GatewayNumber.at(place, gateway.count())))
-                                        .toList()))),
+                (place, done) -> gateways.at(place)
+                        .gateway()
+                        .searchAny(
+                                ref,
+                                (result, found) -> done.accept(new Answer(
+                                        result,
+                                        found.stream()
+                                                .map(each -> each.at(GatewayNumber.at(
+                                                        place, gateways.roster().count())))
+                                                .toList()))),
                 answers -> {
                     Answer best = answers.stream()
                             .filter(answer -> !answer.operations.isEmpty())
@@ -50,8 +52,9 @@ public record EveryGateway(Gateway gateway) {
     public void read(OperationRef ref, String operation, Consumer<GatewayResult> then) {
         askEach(
                 ref,
-                (place, done) ->
-                        gateway.readAny(place, ref, operation, result -> done.accept(new Answer(result, List.of()))),
+                (place, done) -> gateways.at(place)
+                        .gateway()
+                        .readAny(ref, operation, result -> done.accept(new Answer(result, List.of()))),
                 answers -> then.accept(answers.stream()
                         .map(Answer::result)
                         .filter(result -> result.isOperation() || !result.isAnswer())
@@ -63,14 +66,16 @@ public record EveryGateway(Gateway gateway) {
     private void askEach(OperationRef ref, BiConsumer<Integer, Consumer<Answer>> ask, Consumer<List<Answer>> then) {
         if (ref.kind() != OperationRef.Kind.PAYOUT) {
             ask.accept(
-                    GatewayNumber.BY_HASH.place(ref.owner(), gateway.count()), answer -> then.accept(List.of(answer)));
+                    GatewayNumber.BY_HASH.place(ref.owner(), gateways.roster().founded()),
+                    answer -> then.accept(List.of(answer)));
             return;
         }
+        int count = gateways.roster().count();
         Map<Integer, Answer> answers = new TreeMap<>();
-        IntStream.range(0, gateway.count())
+        IntStream.range(0, count)
                 .forEach(place -> ask.accept(place, answer -> {
                     answers.put(place, answer);
-                    if (answers.size() == gateway.count()) {
+                    if (answers.size() == count) {
                         then.accept(List.copyOf(answers.values()));
                     }
                 }));

@@ -13,9 +13,6 @@ import pay.tessaly.money.saga.OperationRef;
 public interface Gateway {
     GatewayProfile profile();
 
-    /** How many gateways that share nothing it stands for. A call goes to its own, and a place counts from 0. */
-    int count();
-
     /** What a callback's operation must have to be this call's. */
     long fingerprint(GatewayCall call);
 
@@ -38,11 +35,11 @@ public interface Gateway {
     void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
 
     /** Like {@link #search}, whatever the terms. It also gives all that were asked for under the reference, oldest first. */
-    void searchAny(int place, OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then);
+    void searchAny(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then);
 
     /** Reads the call's operation by its id. */
     void read(GatewayCall call, String operation, Consumer<GatewayResult> then);
 
     /** Like {@link #read}, whatever the terms. An operation of another reference or type gives {@code REFERENCE_TAKEN}. */
-    void readAny(int place, OperationRef ref, String operation, Consumer<GatewayResult> then);
+    void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then);
 }

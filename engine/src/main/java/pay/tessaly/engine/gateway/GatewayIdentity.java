@@ -43,7 +43,13 @@ final class GatewayIdentity {
 
     private final GatewaySettings clusterSettings;
     private final int place;
-    private final String address;
+    private String address;
+
+    /** The address is the whole cluster's, and no flag of this node's. */
+    private boolean isDeclared;
+
+    private boolean hasOwnKey;
+    private boolean isOtherAccount;
     private final Settlements feed;
     private final Books books;
     private final BiConsumer<String, String> configure;
@@ -78,7 +84,9 @@ final class GatewayIdentity {
         this.books = books;
         this.configure = configure;
         this.changed = changed;
-        address = clusterSettings.addresses().get(place);
+        address = place < clusterSettings.addresses().size()
+                ? clusterSettings.addresses().get(place)
+                : "";
         feed = new HttpSettlements(
                 (request, timeoutMs, then) -> endpoint.send(request, timeoutMs, response -> {
                     lastStatus = response.status();
@@ -86,6 +94,26 @@ final class GatewayIdentity {
                 }),
                 key,
                 timer);
+    }
+
+    /** @param isVouched the node was running when the entry changed, and the request that changed it has compared the accounts */
+    void follow(GatewayEntry entry, boolean isVouched) {
+        isDeclared = !entry.url().isEmpty();
+        hasOwnKey = !entry.sealedKey().isEmpty();
+        address = isDeclared ? entry.url() : address;
+        provedMark = null;
+        keySuspect = true;
+        fault = "";
+        isOtherAccount = false;
+        proved = isVouched;
+    }
+
+    boolean isOtherAccount() {
+        return isOtherAccount;
+    }
+
+    private String subject() {
+        return (isDeclared ? "" : "--gateway ") + address;
     }
 
     /** Any thread may ask. */
@@ -116,7 +144,9 @@ final class GatewayIdentity {
         String mark = settings.get(markSetting(place));
         String reference = settings.get(referenceSetting(place));
         boolean settled = mark == null
-                ? !offers && GatewaySettings.isSame(settings.getOrDefault(addressSetting(place), ""), address)
+                ? !offers
+                        && (isDeclared
+                                || GatewaySettings.isSame(settings.getOrDefault(addressSetting(place), ""), address))
                 : mark.equals(provedMark) && (reference == null ? !offers : reference.equals(provedReference));
         if (!proved || keySuspect || !fault.isEmpty() || !settled) {
             if (++probes == SILENT_PROBES_FOR_OUTAGE) {
@@ -188,8 +218,8 @@ final class GatewayIdentity {
                 judgeByBooks(first, reference);
             }
         } else {
-            conclude("--gateway %s has another settlement feed than the cluster's gateway; it could move money twice"
-                    .formatted(address));
+            conclude("%s has another settlement feed than the cluster's gateway; it could move money twice"
+                    .formatted(subject()));
         }
     }
 
@@ -221,11 +251,11 @@ final class GatewayIdentity {
                         accept(reference);
                     } else {
                         conclude(
-                                ("--gateway %s doesn't show the capture %s of checkout %s, so it may be another account, and could"
+                                ("%s doesn't show the capture %s of checkout %s, so it may be another account, and could"
                                                 + " move money twice; if its provider has only archived that, restart one node with"
                                                 + " --confirm-gateway=%s")
                                         .formatted(
-                                                address,
+                                                subject(),
                                                 capture.operation(),
                                                 capture.ref().owner(),
                                                 account));
@@ -254,7 +284,7 @@ final class GatewayIdentity {
     }
 
     private void judgeByAddress(String first, Map<String, String> settings) {
-        String answeredAt = settings.get(addressSetting(place));
+        String answeredAt = isDeclared ? address : settings.get(addressSetting(place));
         String expected = answeredAt == null ? clusterSettings.founded(settings).get(place) : answeredAt;
         if (!GatewaySettings.isSame(expected, address)) {
             if (answeredAt == null && answers >= ANSWERS_BEFORE_CLAIM) {
@@ -280,12 +310,13 @@ final class GatewayIdentity {
     private void conclude(String found) {
         fault = found;
         proved = found.isEmpty();
+        isOtherAccount = !proved;
         changed.run();
     }
 
     private void onFailure() {
         if (lastStatus == 401) {
-            fault = "the gateway at " + address + " refuses TPAY_GATEWAY_KEY";
+            fault = "the gateway at " + address + " refuses " + (hasOwnKey ? "its key" : "TPAY_GATEWAY_KEY");
         } else {
             failures++;
         }

@@ -10,6 +10,7 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.money.saga.OperationRef;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -57,12 +58,15 @@ public record GatewayProfile(
      * @throws IllegalArgumentException saying what is wrong
      */
     public static GatewayProfile parse(byte[] json) {
-        JsonNode fields;
         try {
-            fields = Json.MAPPER.readTree(json);
+            return of(Json.MAPPER.readTree(json));
         } catch (JacksonException malformed) {
             throw new IllegalArgumentException("it is not valid JSON: " + malformed.getOriginalMessage(), malformed);
         }
+    }
+
+    /** Like {@link #parse}. */
+    public static GatewayProfile of(JsonNode fields) {
         List<String> optional = Stream.of(Feature.values()).map(Json::name).toList();
         Set<String> others = new TreeSet<>(fields.propertyNames());
         optional.forEach(others::remove);
@@ -112,6 +116,17 @@ public record GatewayProfile(
     String toJson() {
         return "{\"held_up_ms\": %s, \"search_lag_ms\": %s, \"lists_captures\": %s, \"promises_bounds\": %s}"
                 .formatted(heldUpMs, searchLagMs, listsCaptures, promisesBounds);
+    }
+
+    /** As {@link #of} reads it. */
+    public void write(String name, JsonGenerator json) {
+        json.writeObjectPropertyStart(name)
+                .writeNumberProperty("held_up_ms", heldUpMs)
+                .writeNumberProperty("search_lag_ms", searchLagMs)
+                .writeBooleanProperty("lists_captures", listsCaptures)
+                .writeBooleanProperty("promises_bounds", promisesBounds);
+        Stream.of(Feature.values()).forEach(feature -> json.writeBooleanProperty(Json.name(feature), has(feature)));
+        json.writeEndObject();
     }
 
     /** Only what both promise. */

@@ -13,15 +13,15 @@ import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.admission.Service;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.metrics.CallMeters;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.money.checkout.CheckoutSteps;
-import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
- * All of one reactor's gateway calls pass here. It sends each at once or queues it for the node's {@link GatewayCapacity}, and
+ * All of one reactor's calls to one gateway pass here. It sends each at once or queues it for the node's {@link GatewayCapacity}, and
  * tells that what became of them.
  */
 public final class GatewayScheduler {
@@ -54,7 +54,9 @@ public final class GatewayScheduler {
 
     private final Loop loop;
     private final Gateway gateway;
-    private final int places;
+    private final int place;
+    private final GatewayHealth health;
+    private final CallMeters callMeters = new CallMeters();
     private final GatewayCapacity capacity;
     private final CallTimeouts timeouts;
     private final Meters meters;
@@ -62,6 +64,7 @@ public final class GatewayScheduler {
     private final Set<InFlightCall> polled = new HashSet<>();
     private final RefusingServices refusing;
     private CallCounts counts = new CallCounts();
+    private GatewayHealth.Sightings seen = new GatewayHealth.Sightings();
     private boolean reportDue;
     private long safeWindowMs;
     private int open;
@@ -69,26 +72,25 @@ public final class GatewayScheduler {
     private long authorized;
     private long declined;
 
-    /**
-     * @param places how many gateways {@code gateway} stands for
-     * @param timeouts those that it uses
-     */
+    /** @param timeouts those that {@code gateway} uses */
     public GatewayScheduler(
             Loop loop,
             Gateway gateway,
-            int places,
+            int place,
             GatewayCapacity capacity,
+            GatewayHealth health,
             CallTimeouts timeouts,
             LongSupplier agreedKeyTtlMs,
             Meters meters) {
         this.loop = loop;
         this.gateway = gateway;
-        this.places = places;
+        this.place = place;
+        this.health = health;
         this.capacity = capacity;
         this.timeouts = timeouts;
         this.meters = meters;
         refusing = new RefusingServices(loop, this::sendInTurn, capacity::isSlow);
-        meters.watch(this::measure);
+
         setKeyTtl(agreedKeyTtlMs.getAsLong());
         loop.every(1000, () -> setKeyTtl(agreedKeyTtlMs.getAsLong()));
     }
@@ -116,51 +118,62 @@ public final class GatewayScheduler {
         return capacity;
     }
 
-    private void measure(Readings readings) {
+    public GatewayHealth health() {
+        return health;
+    }
+
+    public int place() {
+        return place;
+    }
+
+    void mismatchedCallback(OperationRef ref) {
+        callMeters.mismatchedCallback();
+        meters.log().mismatch(ref);
+    }
+
+    void measure(Readings readings, String name, boolean isRetired) {
+        callMeters.addTo(readings, name);
+        readings.add(Metric.GATEWAY_UNHEALTHY, isRetired || health.isHealthy(loop.nowMs()) ? 0 : 1, name);
         long wallMs = loop.wallMs();
-        readings.add(Metric.OPEN_GATEWAY_CALLS, open);
-        readings.add(Metric.FAILING_UNDOINGS, failingUndoings);
+        readings.add(Metric.OPEN_GATEWAY_CALLS, open, name);
+        readings.add(Metric.FAILING_UNDOINGS, failingUndoings, name);
         List<InFlightCall> inDoubt =
                 unknown.stream().filter(each -> !each.isPending()).toList();
-        readings.add(Metric.UNKNOWN_OUTCOMES, inDoubt.size());
+        readings.add(Metric.UNKNOWN_OUTCOMES, inDoubt.size(), name);
         readings.add(
                 Metric.UNKNOWN_OUTCOME_AGE,
                 inDoubt.stream()
                         .mapToLong(each -> wallMs - each.call().sinceMs())
-                        .reduce(0, Math::max));
+                        .reduce(0, Math::max),
+                name);
         long[] oldestMs = new long[OperationRef.Kind.ALL.size()];
         for (InFlightCall each : polled) {
             int kind = each.kind.ordinal();
             oldestMs[kind] = Math.max(oldestMs[kind], wallMs - each.call().sinceMs());
         }
         OperationRef.Kind.ALL.forEach(
-                kind -> readings.add(Metric.PENDING_OPERATION_AGE, oldestMs[kind.ordinal()], Json.name(kind)));
-        readings.add(Metric.AUTHORIZATIONS, authorized, "succeeded");
-        readings.add(Metric.AUTHORIZATIONS, declined, "declined");
+                kind -> readings.add(Metric.PENDING_OPERATION_AGE, oldestMs[kind.ordinal()], Json.name(kind), name));
+        readings.add(Metric.AUTHORIZATIONS, authorized, "succeeded", name);
+        readings.add(Metric.AUTHORIZATIONS, declined, "declined", name);
     }
 
     long safeWindowMs() {
         return safeWindowMs;
     }
 
-    /** The gateway that new work of this checkout or seller is admitted by. */
-    public int placeOf(String owner) {
-        return GatewayNumber.BY_HASH.place(owner, places);
-    }
-
-    private Service serviceOf(InFlightCall inFlightCall) {
-        return new Service(places == 1 ? 0 : inFlightCall.call().place(places), Priority.of(inFlightCall.kind));
+    private static Service serviceOf(InFlightCall inFlightCall) {
+        return new Service(0, Priority.of(inFlightCall.kind));
     }
 
     /** The service that its latest request went to. */
-    private Service askedOf(InFlightCall inFlightCall) {
+    private static Service askedOf(InFlightCall inFlightCall) {
         Service own = serviceOf(inFlightCall);
         return inFlightCall.isPending() ? new Service(own.place(), Priority.pollOf(inFlightCall.kind)) : own;
     }
 
-    /** If the only gateway refuses all checkouts, there is nothing to protect from the limit that this brings. */
-    private boolean mayBeDownAlone(InFlightCall inFlightCall) {
-        return places > 1 || Priority.of(inFlightCall.kind).isTransfer();
+    /** If the gateway refuses all checkouts, there is nothing to protect from the limit that this brings. */
+    private static boolean mayBeDownAlone(InFlightCall inFlightCall) {
+        return Priority.of(inFlightCall.kind).isTransfer();
     }
 
     void enqueue(InFlightCall inFlightCall) {
@@ -203,6 +216,9 @@ public final class GatewayScheduler {
     private void send(InFlightCall inFlightCall) {
         if (inFlightCall.proceed()) {
             counts().sent();
+            seen.requests++;
+            seen.authorizations +=
+                    inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.isSending() ? 1 : 0;
         } else {
             counts().unsent();
         }
@@ -211,7 +227,8 @@ public final class GatewayScheduler {
     /** @param first whether it answers the call's first request */
     void observe(InFlightCall inFlightCall, GatewayResult gatewayResult, long askedMs, boolean first) {
         long tookMs = loop.nowMs() - askedMs;
-        meters.called(gatewayResult.result(), tookMs);
+        note(gatewayResult, tookMs);
+        seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && gatewayResult.isOperation() ? 1 : 0;
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             refused(inFlightCall, tookMs);
             if (first && askedOf(inFlightCall).priority().isTransfer()) {
@@ -288,11 +305,9 @@ public final class GatewayScheduler {
         }
     }
 
-    /** Returns whether the service is down. One gateway of several that refuses checkouts is at its rate limit, or down. */
+    /** Returns whether the service is down. */
     private boolean refusedBy(InFlightCall inFlightCall, Service service, long tookMs) {
-        boolean alone = service.priority() != Priority.AUTHORIZATION
-                && service.priority() != Priority.CAPTURE
-                && isRefusedAlone(inFlightCall, service);
+        boolean alone = isRefusedAlone(inFlightCall, service);
         if (alone) {
             counts().refusedAlone(service.priority(), tookMs);
         }
@@ -316,9 +331,9 @@ public final class GatewayScheduler {
     }
 
     /** The same for the read of a checkout's challenge. */
-    void observeShopperRead(String checkout, GatewayResult gatewayResult, long askedMs) {
+    void observeShopperRead(GatewayResult gatewayResult, long askedMs) {
         countUnqueued(gatewayResult, askedMs);
-        Service reads = new Service(placeOf(checkout), Priority.SHOPPER_READ);
+        Service reads = new Service(0, Priority.SHOPPER_READ);
         if (gatewayResult instanceof GatewayResult.Throttled) {
             refusing.refused(reads, false);
         } else if (gatewayResult.isOperation()) {
@@ -328,11 +343,35 @@ public final class GatewayScheduler {
 
     private void countUnqueued(GatewayResult gatewayResult, long askedMs) {
         long tookMs = loop.nowMs() - askedMs;
-        meters.called(gatewayResult.result(), tookMs);
+        note(gatewayResult, tookMs);
         counts().sent();
         if (gatewayResult.isAnswer()) {
             counts().answered(tookMs);
         }
+    }
+
+    private void note(GatewayResult gatewayResult, long tookMs) {
+        callMeters.called(gatewayResult.result(), tookMs);
+        heard(gatewayResult, tookMs);
+    }
+
+    /** One that says it is busy isn't silent. */
+    private void heard(GatewayResult gatewayResult, long tookMs) {
+        if (gatewayResult != GatewayResult.Nothing.NO_ANSWER) {
+            reportSoon();
+            seen.answers++;
+            seen.answerMs += tookMs;
+        }
+    }
+
+    /** Searches for an operation that can't exist, so that the gateway's health is known with no order at stake. */
+    void probe() {
+        long askedMs = loop.nowMs();
+        reportSoon();
+        seen.requests++;
+        gateway.searchAny(
+                new OperationRef(OperationRef.Kind.AUTHORIZATION, "probe", "probe", 1),
+                (answer, _) -> heard(answer, loop.nowMs() - askedMs));
     }
 
     private void move(InFlightCall inFlightCall, State to) {
@@ -385,16 +424,22 @@ public final class GatewayScheduler {
 
     /** They are reported soon. */
     private CallCounts counts() {
+        reportSoon();
+        return counts;
+    }
+
+    private void reportSoon() {
         if (!reportDue) {
             reportDue = true;
             loop.schedule(REPORT_MS, this::report);
         }
-        return counts;
     }
 
     private void report() {
         reportDue = false;
         capacity.setTimeOfDay(loop.wallMs(), loop.nowMs());
+        health.report(seen, loop.nowMs());
+        seen = new GatewayHealth.Sightings();
         capacity.report(counts, loop.nowMs());
         counts = new CallCounts();
     }

@@ -1,15 +1,19 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -17,7 +21,7 @@ import pay.tessaly.http.Response;
 /**
  * Holds one node to its cluster's {@link GatewaySettings}. After every start the node calls no gateway until that has
  * proved to be the cluster's, and it isn't ready until it has tried its key. It also gives the cluster the settings
- * that it lacks.
+ * that it lacks, and probes the gateways that orders can choose among.
  */
 public final class GatewayWatch {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayWatch.class);
@@ -28,36 +32,60 @@ public final class GatewayWatch {
     /** About this many nodes offer the cluster a missing setting at each tick, however many there are. */
     private static final int OFFERS_PER_TICK = 3;
 
+    /** And this many probe a gateway that is quiet, but has given no cause for doubt. */
+    private static final int PROBES_PER_TICK = 16;
+
     private final GatewaySettings clusterSettings;
     private final Reactor reactor;
     private final String self;
-    private final List<GatewayIdentity> identities;
-    private boolean ticked;
+    private final GatewayLinks links;
+    private final Supplier<Gateways> gateways;
+    private final GatewayIdentity.Books books;
+    private final List<GatewayIdentity> identities = new CopyOnWriteArrayList<>();
 
-    /** @param endpoints one for each gateway, on this reactor */
+    /** By place, the entry that its identity goes by. */
+    private final Map<Integer, GatewayEntry> followed = new HashMap<>();
+
+    private final Map<Integer, String> logged = new HashMap<>();
+    private volatile boolean ticked;
+
+    /** @param gateways this reactor's. It is asked only once the cluster is founded */
     public GatewayWatch(
             GatewaySettings clusterSettings,
             Reactor reactor,
             String self,
-            List<HttpGateway.Endpoint> endpoints,
-            String key,
+            GatewayLinks links,
+            Supplier<Gateways> gateways,
             BookedCaptures captures) {
         this.clusterSettings = clusterSettings;
         this.reactor = reactor;
         this.self = self;
-        var books = new GatewayIdentity.Books(
+        this.links = links;
+        this.gateways = gateways;
+        books = new GatewayIdentity.Books(
                 captures, () -> new References(reactor.view().placement().clusterName()));
-        identities = IntStream.range(0, endpoints.size())
-                .mapToObj(place -> new GatewayIdentity(
-                        clusterSettings,
-                        place,
-                        endpoints.get(place),
-                        key,
-                        reactor.loop()::schedule,
-                        books,
-                        this::setOnce,
-                        this::report))
-                .toList();
+    }
+
+    private void follow(GatewayEntry entry) {
+        int place = entry.place();
+        GatewayEntry before = followed.put(place, entry);
+        if (before == null) {
+            var identity = new GatewayIdentity(
+                    clusterSettings,
+                    place,
+                    links.to(place, reactor),
+                    links.flags().key(),
+                    reactor.loop()::schedule,
+                    books,
+                    this::setOnce,
+                    this::report);
+            identity.follow(entry, ticked);
+            identities.add(identity);
+        } else if (!entry.isReachedLike(before)) {
+            // A new key says nothing of this node's own flag.
+            GatewayIdentity identity = identities.get(place);
+            identity.follow(entry, !entry.url().isEmpty() || identity.isProved());
+        }
     }
 
     /** Must come before the node's own start. */
@@ -69,11 +97,10 @@ public final class GatewayWatch {
 
     /** Any reactor may call it. */
     public HttpGateway.Endpoint guard(int place, Reactor caller, HttpGateway.Endpoint endpoint) {
-        GatewayIdentity identity = identities.get(place);
         return new HttpGateway.Endpoint() {
             @Override
             public void send(Request request, long timeoutMs, Consumer<Response> then) {
-                if (identity.isProved()) {
+                if (place < identities.size() ? identities.get(place).isProved() : ticked) {
                     endpoint.send(request, timeoutMs, then);
                 } else {
                     caller.loop().execute(() -> then.accept(Response.NO_ANSWER));
@@ -82,7 +109,9 @@ public final class GatewayWatch {
 
             @Override
             public void keyRefused() {
-                identity.suspectKey();
+                if (place < identities.size()) {
+                    identities.get(place).suspectKey();
+                }
             }
         };
     }
@@ -106,22 +135,52 @@ public final class GatewayWatch {
                     "another node was given a shorter --gateway-key-ttl, so this one uses {} s too, until all have restarted with more",
                     agreedMs / 1000);
         }
+        GatewayRoster roster = GatewayRoster.of(reactor.view().newest());
+        roster.all().forEach(this::follow);
         boolean offers = offers(reactor);
         identities.forEach(identity -> identity.attend(settings, offers));
         ticked = true;
+        if (roster.count() > 1 && !StandbySetting.isOn(placement)) {
+            boolean hasTurn =
+                    reactor.loop().random().nextInt(placement.members().size()) < PROBES_PER_TICK;
+            roster.all().stream()
+                    .filter(entry -> !entry.isRetired())
+                    .map(entry -> gateways.get().at(entry.place()))
+                    .filter(gateway -> gateway.health().needsProbe(hasTurn))
+                    .forEach(GatewayScheduler::probe);
+        }
     }
 
+    /** One gateway of several only loses its orders. Two that are other accounts are the sign of a list in another order. */
     private void report() {
+        List<GatewayIdentity> inUse = new ArrayList<>();
+        List<String> faults = new ArrayList<>();
+        followed.forEach((place, entry) -> {
+            String fault = faultOf(entry);
+            gateways.get().at(place).health().setFault(fault);
+            if (!fault.equals(logged.put(place, fault)) && !fault.isEmpty() && followed.size() > 1) {
+                LOG.warn("gateway {} can't be used: {}", entry.name(), fault);
+            }
+            if (!entry.isRetired()) {
+                inUse.add(identities.get(place));
+                faults.add(fault);
+            }
+        });
+        faults.removeIf(String::isEmpty);
         NodeHealth health = reactor.view().health();
-        List<String> faults = identities.stream()
-                .map(GatewayIdentity::fault)
-                .filter(fault -> !fault.isEmpty())
-                .toList();
-        if (!faults.isEmpty()) {
+        if ((!faults.isEmpty() && faults.size() == inUse.size())
+                || inUse.stream().filter(GatewayIdentity::isOtherAccount).count() > 1) {
             health.fail(CHECK, faults.getFirst());
-        } else if (identities.stream().allMatch(GatewayIdentity::wasTried)) {
+        } else if (inUse.stream().allMatch(GatewayIdentity::wasTried)) {
             health.pass(CHECK);
         }
+    }
+
+    private String faultOf(GatewayEntry entry) {
+        return links.keyOf(entry) == null
+                ? "the key of gateway " + entry.name()
+                        + " was saved under another TPAY_CLUSTER_SECRET; give it again with `tpay gateways set`"
+                : identities.get(entry.place()).fault();
     }
 
     /** Of two nodes that set it at once, the first holds. */

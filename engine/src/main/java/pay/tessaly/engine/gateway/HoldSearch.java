@@ -40,7 +40,11 @@ final class HoldSearch {
 
     /** @param ifNoneIsLeft gets the answer, unless it says nothing or shows a spare hold that has yet to be released */
     void search(Checkout checkout, Consumer<GatewayResult> ifNoneIsLeft) {
-        gateway().searchAll(authorizationOf(checkout), reader(checkout, ifNoneIsLeft));
+        dispatcher
+                .gateways()
+                .of(checkout)
+                .gateway()
+                .searchAll(authorizationOf(checkout), reader(checkout, ifNoneIsLeft));
     }
 
     /**
@@ -52,20 +56,22 @@ final class HoldSearch {
         int attempt = Math.min(closedUpTo + 1, last.ref().attempt());
         var ref = new OperationRef(OperationRef.Kind.AUTHORIZATION, checkout.key(), "", attempt);
         var call = new GatewayCall(ref, last.gateway(), 0, last.amount(), last.currency(), "", last.detail());
-        gateway().closeKey(call, reader(checkout, _ -> {
+        GatewayScheduler scheduler = dispatcher.gateways().of(checkout);
+        scheduler.gateway().closeKey(call, reader(checkout, _ -> {
             closedUpTo = attempt;
             if (attempt == last.ref().attempt()) {
                 ifNoneIsLeft.run();
-            } else if (!dispatcher.scheduler().capacity().mustQueue(Priority.VOID)) {
+            } else if (!scheduler.capacity().mustQueue(Priority.VOID)) {
                 closeKeys(checkout, ifNoneIsLeft);
             }
         }));
     }
 
     private BiConsumer<GatewayResult, List<String>> reader(Checkout checkout, Consumer<GatewayResult> ifNoneIsLeft) {
+        GatewayScheduler scheduler = dispatcher.gateways().of(checkout);
         long askedMs = dispatcher.loop().nowMs();
         return (answer, holds) -> {
-            dispatcher.scheduler().observeUnqueued(answer, askedMs);
+            scheduler.observeUnqueued(answer, askedMs);
             if (!dispatcher.mayCall()
                     || !(answer.isOperation()
                             || answer == GatewayResult.Nothing.NOT_FOUND
@@ -75,15 +81,11 @@ final class HoldSearch {
             String own = checkout.steps().authorization().operation();
             List<SpareHold> spare = holds.stream()
                     .filter(hold -> !hold.equals(own) && !releasedBefore.contains(hold))
-                    .map(hold -> found.computeIfAbsent(hold, _ -> new SpareHold(dispatcher, hold)))
+                    .map(hold -> found.computeIfAbsent(hold, _ -> new SpareHold(dispatcher, scheduler, hold)))
                     .filter(hold -> !hold.isReleased())
                     .toList();
             if (!spare.isEmpty()) {
-                dispatcher
-                        .scheduler()
-                        .meters()
-                        .log()
-                        .lateOperation(authorizationOf(checkout).ref());
+                scheduler.meters().log().lateOperation(authorizationOf(checkout).ref());
                 spare.forEach(hold -> hold.proceed(checkout));
             } else {
                 ifNoneIsLeft.accept(answer);
@@ -100,9 +102,5 @@ final class HoldSearch {
             }
         });
         return released;
-    }
-
-    private Gateway gateway() {
-        return dispatcher.scheduler().gateway();
     }
 }

@@ -25,7 +25,8 @@ import tools.jackson.core.JsonGenerator;
 public final class HttpGateway implements Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
     private static final long LOG_EVERY_NS = 5_000_000_000L;
-    private static final String CHECK_ADDRESS = "; check --gateway and TPAY_GATEWAY_KEY";
+    private static final String CHECK_ADDRESS =
+            "; check its address and key: --gateway and TPAY_GATEWAY_KEY, or `tpay gateways`";
 
     public static final String CLOSE_PATH = "/v1/keys/close";
 
@@ -49,9 +50,12 @@ public final class HttpGateway implements Gateway {
 
         /** The gateway has answered a request with 401. */
         default void keyRefused() {}
+
+        /** No more requests will come. */
+        default void close() {}
     }
 
-    private final List<Endpoint> endpoints;
+    private final Endpoint endpoint;
     private final String authorization;
     private final References references;
     private final CallTimeouts timeouts;
@@ -59,20 +63,19 @@ public final class HttpGateway implements Gateway {
     private boolean listsCaptures = true;
     private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
 
-    public HttpGateway(List<Endpoint> endpoints, String key, References references, CallTimeouts timeouts) {
-        this(endpoints, key, references, timeouts, () -> GatewayProfile.STANDARD);
+    public HttpGateway(Endpoint endpoint, String key, References references, CallTimeouts timeouts) {
+        this(endpoint, key, references, timeouts, () -> GatewayProfile.STANDARD);
     }
 
-    /** @param endpoints gateways that share nothing. Sagas know them by their places, so the list must never change */
     public HttpGateway(
-            List<Endpoint> endpoints,
+            Endpoint endpoint,
             String key,
             References references,
             CallTimeouts timeouts,
             Supplier<GatewayProfile> profile) {
         this.profile = profile;
         this.timeouts = timeouts;
-        this.endpoints = endpoints;
+        this.endpoint = endpoint;
         this.authorization = "Bearer " + key;
         this.references = references;
     }
@@ -80,11 +83,6 @@ public final class HttpGateway implements Gateway {
     @Override
     public GatewayProfile profile() {
         return listsCaptures ? profile.get() : profile.get().withoutListedCaptures();
-    }
-
-    @Override
-    public int count() {
-        return endpoints.size();
     }
 
     @Override
@@ -113,7 +111,6 @@ public final class HttpGateway implements Gateway {
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
         long expected = GatewayOperation.fingerprint(call, reference);
         exchange(
-                call.place(count()),
                 ref,
                 new Request("POST", path, headers, body),
                 answer -> HttpAnswers.match(HttpAnswers.operation(answer), expected),
@@ -170,7 +167,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public void search(GatewayCall call, Consumer<GatewayResult> then) {
-        find(call.place(count()), call.ref(), body -> pick(call, HttpAnswers.operations(body, "operations")), then);
+        find(call.ref(), body -> pick(call, HttpAnswers.operations(body, "operations")), then);
     }
 
     @Override
@@ -178,7 +175,7 @@ public final class HttpGateway implements Gateway {
         if (profile().needsSearch(call.ref().kind())) {
             search(call, then);
         } else {
-            get(call.place(count()), call.ref(), pathOf(call.subject()), body -> pickCapture(call, body), then);
+            get(call.ref(), pathOf(call.subject()), body -> pickCapture(call, body), then);
         }
     }
 
@@ -210,11 +207,7 @@ public final class HttpGateway implements Gateway {
     @Override
     public void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then) {
         List<String> succeeded = new ArrayList<>();
-        find(
-                call.place(count()),
-                call.ref(),
-                body -> pickAll(call, body, succeeded),
-                found -> then.accept(found, succeeded));
+        find(call.ref(), body -> pickAll(call, body, succeeded), found -> then.accept(found, succeeded));
     }
 
     private GatewayResult pickAll(GatewayCall call, byte[] body, List<String> succeeded) {
@@ -237,7 +230,6 @@ public final class HttpGateway implements Gateway {
         Headers headers = Headers.of("authorization", authorization, "content-type", "application/json");
         List<String> succeeded = new ArrayList<>();
         exchange(
-                call.place(count()),
                 call.ref(),
                 new Request("POST", CLOSE_PATH, headers, asked),
                 body -> Json.MAPPER.readTree(body).path("closed").asString("").equals(key)
@@ -247,7 +239,7 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void searchAny(int place, OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
+    public void searchAny(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
         List<GatewayOperation> asked = new ArrayList<>();
         Function<byte[], GatewayResult> reader = body -> {
             List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
@@ -261,12 +253,11 @@ public final class HttpGateway implements Gateway {
             }
             return picked;
         };
-        find(place, ref, reader, gatewayResult -> then.accept(gatewayResult, asked));
+        find(ref, reader, gatewayResult -> then.accept(gatewayResult, asked));
     }
 
-    private void find(
-            int place, OperationRef ref, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
-        get(place, ref, "/v1/operations?reference=" + references.reference(ref), reader, then);
+    private void find(OperationRef ref, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+        get(ref, "/v1/operations?reference=" + references.reference(ref), reader, then);
     }
 
     @Override
@@ -276,11 +267,11 @@ public final class HttpGateway implements Gateway {
             GatewayOperation found = HttpAnswers.operation(body);
             return found.id().equals(operation) ? HttpAnswers.match(found, expected) : GatewayResult.Nothing.MISMATCH;
         };
-        get(call.place(count()), call.ref(), pathOf(operation), reader, then);
+        get(call.ref(), pathOf(operation), reader, then);
     }
 
     @Override
-    public void readAny(int place, OperationRef ref, String operation, Consumer<GatewayResult> then) {
+    public void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then) {
         Function<byte[], GatewayResult> reader = body -> {
             GatewayOperation found = HttpAnswers.operation(body);
             if (!found.id().equals(operation)) {
@@ -291,7 +282,7 @@ public final class HttpGateway implements Gateway {
                     ? found.gatewayResult()
                     : GatewayResult.Nothing.REFERENCE_TAKEN;
         };
-        get(place, ref, pathOf(operation), reader, then);
+        get(ref, pathOf(operation), reader, then);
     }
 
     /** In a path, a plus is no space. */
@@ -300,21 +291,13 @@ public final class HttpGateway implements Gateway {
     }
 
     private void get(
-            int place,
-            OperationRef ref,
-            String target,
-            Function<byte[], GatewayResult> reader,
-            Consumer<GatewayResult> then) {
-        exchange(place, ref, Request.get(target, Headers.of("authorization", authorization)), reader, then);
+            OperationRef ref, String target, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+        exchange(ref, Request.get(target, Headers.of("authorization", authorization)), reader, then);
     }
 
     private void exchange(
-            int place,
-            OperationRef ref,
-            Request request,
-            Function<byte[], GatewayResult> reader,
-            Consumer<GatewayResult> then) {
-        Endpoint endpoint = endpoints.get(place);
+            OperationRef ref, Request request, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+
         // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
         Purpose purpose = Purpose.of(request);
         OperationRef.Kind kind = ref.kind();

@@ -39,6 +39,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     final CallSafety.Origin origin;
 
+    /** That of its gateway. */
+    final GatewayScheduler scheduler;
+
     /** An authorization's, from when they are sent until they open. */
     List<InFlightCall> earlyCaptures = List.of();
 
@@ -85,6 +88,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         super(call, dispatcher.scratch());
         this.dispatcher = dispatcher;
         this.origin = origin;
+        scheduler = dispatcher.gateways().of(call);
         if (origin != CallSafety.Origin.NOBODY) {
             // Any earlier leader has stopped sending by now.
             safety = newSafety(dispatcher.loop().nowMs(), ageMs, origin);
@@ -94,11 +98,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             }
             dispatcher.longProofs().resume(call.ref(), safety);
         }
-        dispatcher.scheduler().opened(this);
+        scheduler.opened(this);
     }
 
     private CallSafety newSafety(long lastSentMs, long ageMs, CallSafety.Origin origin) {
-        GatewayScheduler scheduler = dispatcher.scheduler();
+
         return new CallSafety(
                 scheduler.gateway().profile(), kind, lastSentMs, lastSentMs - ageMs + scheduler.safeWindowMs(), origin);
     }
@@ -109,7 +113,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             safety = newSafety(requests == 0 ? dispatcher.loop().nowMs() : askedMs, 0, CallSafety.Origin.NOBODY)
                     .firstUsed();
         }
-        safety.goBy(dispatcher.scheduler().gateway().profile());
+        safety.goBy(scheduler.gateway().profile());
         return safety;
     }
 
@@ -143,7 +147,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
         if (delayMs == 0) {
             activity = Activity.QUEUED;
-            dispatcher.scheduler().enqueue(this);
+            scheduler.enqueue(this);
         } else {
             activity = Activity.PAUSED;
             pauseEndMs = dispatcher.pauses().add(this, delayMs);
@@ -194,7 +198,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             dispatcher.report(this, new Outcome(call.ref(), Outcome.Result.KEY_DEAD, ""));
             return false;
         }
-        Gateway gateway = dispatcher.scheduler().gateway();
+        Gateway gateway = scheduler.gateway();
         askedMs = dispatcher.loop().nowMs();
         requests++;
         if (decline != null) {
@@ -244,7 +248,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     /** It shows as queued meanwhile, since this is no pause that a re-drive could end. */
     private void requeueAfter(long delayMs) {
-        dispatcher.loop().schedule(delayMs, () -> dispatcher.scheduler().enqueue(this));
+        dispatcher.loop().schedule(delayMs, () -> scheduler.enqueue(this));
     }
 
     /** For an answer that is no refusal. A stored error comes from the call's own service, and a canary from any. */
@@ -254,7 +258,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     private void onCanary(GatewayResult gatewayResult) {
-        dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
+        scheduler.observe(this, gatewayResult, askedMs, requests == 1);
         if (gatewayResult.isOperation() || gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
             startAfter(0);
         } else {
@@ -264,7 +268,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     @Override
     public void accept(GatewayResult gatewayResult) {
-        dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
+        scheduler.observe(this, gatewayResult, askedMs, requests == 1);
         lastResult = over ? lastResult : gatewayResult.result();
         shown |= gatewayResult.isOperation();
         idWasTooLong = !shown && (idWasTooLong || gatewayResult == GatewayResult.Nothing.ID_TOO_LONG);
@@ -285,10 +289,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     private void onDecided(GatewayResult.Decided decided, Activity answered) {
-        SearchCanary canaries = dispatcher.canaries();
+        SearchCanary canaries = dispatcher.canariesAt(scheduler);
         if (decided.succeeded() && canaries.wantsSample(askedMs)) {
             canaries.add(
-                    call(),
+                    ref(),
                     safety == null && pending == null ? askedMs : ShardFeed.NEVER,
                     dispatcher.loop().nowMs());
         }
@@ -321,8 +325,8 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     private void searchForEarlierReversal(GatewayCall call, Outcome declined) {
         OperationRef ref = call.ref();
-        dispatcher.scheduler().gateway().search(EarlierAttempt.of(call, dispatcher.feed()), gatewayResult -> {
-            dispatcher.scheduler().observe(this, gatewayResult, askedMs, requests == 1);
+        scheduler.gateway().search(EarlierAttempt.of(call, dispatcher.feed()), gatewayResult -> {
+            scheduler.observe(this, gatewayResult, askedMs, requests == 1);
             activity = Activity.SAVING;
             dispatcher.report(
                     this,
@@ -337,7 +341,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             return;
         }
         if (gatewayResult.result() == CallResult.MISMATCH) {
-            dispatcher.scheduler().meters().log().mismatch(ref());
+            scheduler.meters().log().mismatch(ref());
         }
         long nowMs = dispatcher.loop().nowMs();
         if (answered == Activity.SENDING) {
@@ -358,7 +362,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                                     gatewayResult,
                                     askedMs,
                                     nowMs,
-                                    dispatcher.scheduler().safeWindowMs(),
+                                    scheduler.safeWindowMs(),
                                     absence().vouchedMs());
             boolean mayBeInUnknownRow = rowsCount && rows.haveUnknown();
             if (proved != null && !mayBeInUnknownRow) {
@@ -380,7 +384,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND && safety().maySend(nowMs)) {
             pendingAnswers = pending == null ? 0 : pendingAnswers;
             activity = Activity.QUEUED;
-            dispatcher.scheduler().enqueueAfterLookUp(this);
+            scheduler.enqueueAfterLookUp(this);
         } else {
             markUnknown();
             retry(0);
@@ -398,7 +402,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** Whatever has other terms is the look-up's to judge. */
     private boolean findsInFeed(GatewayResult lookedUp, long nowMs) {
         if (lookedUp != GatewayResult.Nothing.REFERENCE_TAKEN
-                && dispatcher.scheduler().gateway().profile().needsSearch(kind)
+                && scheduler.gateway().profile().needsSearch(kind)
                 && absence().rows().haveSettled()) {
             settled = absence().rows().toRead(nowMs);
         }
@@ -491,7 +495,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** Whether a callback's operation is this call's. */
     boolean isOwn(String operation, long fingerprint) {
         return (pending == null || pending.equals(operation))
-                && dispatcher.scheduler().gateway().fingerprint(call()) == fingerprint;
+                && scheduler.gateway().fingerprint(call()) == fingerprint;
     }
 
     /** Its siblings' successes wait for its callback, but not beyond the first poll. */
@@ -505,7 +509,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             return;
         }
         if (pendingAnswers++ > 0) {
-            dispatcher.scheduler().stayedPending(this);
+            scheduler.stayedPending(this);
         }
         if (pauses++ > 0) {
             dispatcher.gatherer().release(this);
@@ -531,7 +535,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private void markUnknown() {
         if (!unknown && !over) {
             unknown = true;
-            dispatcher.scheduler().becameUnknown(this);
+            scheduler.becameUnknown(this);
         }
     }
 
@@ -548,7 +552,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                 dispatcher.pauses().remove(this, pauseEndMs);
             }
             activity = Activity.SAVING;
-            dispatcher.scheduler().closed(this, settled, unknown);
+            scheduler.closed(this, settled, unknown);
         }
     }
 }

@@ -87,7 +87,7 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
                 then.accept(Status.PENDING_AT_GATEWAY);
             }
         } else {
-            dispatcher.scheduler().gateway().read(inFlightCall.call(), operation, gatewayResult -> {
+            inFlightCall.scheduler.gateway().read(inFlightCall.call(), operation, gatewayResult -> {
                 if (gatewayResult instanceof GatewayResult.Decided decided) {
                     inFlightCall.decide(decided.toOutcome(open));
                 }

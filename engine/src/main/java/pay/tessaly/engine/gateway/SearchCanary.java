@@ -1,15 +1,12 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
-import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
- * A few operations that a leader knows to exist: some that it has lately seen made, and the last of the settlement feed. A
+ * A few operations that a leader knows to exist at one gateway: some that it has lately seen made, and the last of the settlement feed. A
  * search that misses one of them is further behind than the gateway promises, and then its missing another proves nothing.
  */
 final class SearchCanary {
@@ -23,7 +20,7 @@ final class SearchCanary {
     private static final long DISOWNED_FOR_MS = 2000;
 
     /** @param operation its id, if that is from a row */
-    record Known(int place, OperationRef ref, String operation) {}
+    record Known(OperationRef ref, String operation) {}
 
     static final class Sample {
         /** Newest first. Each stands in if those before it are rows of no operation. */
@@ -76,7 +73,7 @@ final class SearchCanary {
     private final Gateway gateway;
     private final ArrayDeque<Sample> seenMade = new ArrayDeque<>();
     private final ArrayDeque<Sample> fromFeed = new ArrayDeque<>();
-    private final Map<Integer, Long> feedDueMs = new HashMap<>();
+    private long feedDueMs = Long.MIN_VALUE;
     private long nextSampleMs = Long.MIN_VALUE;
 
     SearchCanary(Gateway gateway) {
@@ -88,18 +85,17 @@ final class SearchCanary {
     }
 
     /** @param madeAfterMs {@link ShardFeed#NEVER} if that isn't known */
-    void add(GatewayCall succeeded, long madeAfterMs, long nowMs) {
+    void add(OperationRef succeeded, long madeAfterMs, long nowMs) {
         nextSampleMs = nowMs + SAMPLE_EVERY_MS;
-        int place = succeeded.place(gateway.count());
-        feedDueMs.put(place, nowMs + IDLE_MS);
-        keep(new Sample(List.of(new Known(place, succeeded.ref(), "")), true, madeAfterMs, nowMs), seenMade);
+        feedDueMs = nowMs + IDLE_MS;
+        keep(new Sample(List.of(new Known(succeeded, "")), true, madeAfterMs, nowMs), seenMade);
     }
 
     /** Whether the caller should now fetch the last row of this gateway's feed. */
-    boolean takeTurnAtFeed(int place, long nowMs) {
-        boolean due = nowMs >= feedDueMs.getOrDefault(place, nowMs);
+    boolean takeTurnAtFeed(long nowMs) {
+        boolean due = nowMs >= feedDueMs;
         if (due) {
-            feedDueMs.put(place, nowMs + SAMPLE_EVERY_MS);
+            feedDueMs = nowMs + SAMPLE_EVERY_MS;
         }
         return due;
     }
@@ -129,12 +125,10 @@ final class SearchCanary {
     }
 
     /** The newest of each sort that the search of this gateway must show by now. */
-    List<Sample> due(int place, long nowMs) {
+    List<Sample> due(long nowMs) {
         return Stream.of(seenMade, fromFeed)
-                .flatMap(newestFirst -> newestFirst.stream()
-                        .filter(sample -> isDue(sample, nowMs) && sample.known().place() == place)
-                        .findFirst()
-                        .stream())
+                .flatMap(
+                        newestFirst -> newestFirst.stream().filter(sample -> isDue(sample, nowMs)).findFirst().stream())
                 .toList();
     }
 }

@@ -12,7 +12,7 @@ public final class ShardFeed {
     /** Before any time of a steady clock, and safe to add to. */
     public static final long NEVER = Long.MIN_VALUE / 2;
 
-    /** A gateway's place is as in {@link Gateway#count}. */
+    /** A gateway's place is as in {@link GatewayEntry#place}. */
     public interface Reader {
         /** Includes every row that has been read for this checkout or seller and belongs to an open saga. */
         List<Settlements.Row> rowsOf(String owner);

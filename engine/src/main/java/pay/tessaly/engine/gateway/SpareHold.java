@@ -27,6 +27,7 @@ final class SpareHold {
     private static final long GIVE_UP_MS = 7 * 24 * 3_600_000L;
 
     private final CallDispatcher dispatcher;
+    private final GatewayScheduler scheduler;
     private final String hold;
     private long voidedMs = Long.MAX_VALUE;
     private long pausedUntilMs = Long.MIN_VALUE;
@@ -36,7 +37,8 @@ final class SpareHold {
     private boolean busy;
     private boolean released;
 
-    SpareHold(CallDispatcher dispatcher, String hold) {
+    SpareHold(CallDispatcher dispatcher, GatewayScheduler scheduler, String hold) {
+        this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.hold = hold;
     }
@@ -159,7 +161,7 @@ final class SpareHold {
         busy = true;
         request.accept(call, answer -> {
             busy = false;
-            dispatcher.scheduler().observeUnqueued(answer, askedMs);
+            scheduler.observeUnqueued(answer, askedMs);
             if (dispatcher.mayCall()) {
                 then.accept(answer);
             }
@@ -167,6 +169,6 @@ final class SpareHold {
     }
 
     private Gateway gateway() {
-        return dispatcher.scheduler().gateway();
+        return scheduler.gateway();
     }
 }

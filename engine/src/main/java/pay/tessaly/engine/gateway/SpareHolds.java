@@ -117,7 +117,7 @@ public final class SpareHolds {
     private void pass(long nowMs) {
         watches.keySet().retainAll(orchestrator.watchedHolds());
         laterWatches.keySet().retainAll(later.due().keySet());
-        int room = dispatcher.scheduler().capacity().mustQueue(Priority.VOID)
+        int room = dispatcher.gateways().at(0).capacity().mustQueue(Priority.VOID)
                 ? 1 + watches.size() / BUSY_PASSES_FOR_ALL
                 : SEARCHES_PER_PASS + watches.size() / PASSES_FOR_ALL;
         for (String id : orchestrator.watchedHolds()) {
@@ -155,7 +155,7 @@ public final class SpareHolds {
                 || checkout.steps().authorization().isOpen()) {
             return;
         }
-        if (!profile().has(GatewayProfile.Feature.CLOSES_KEYS) || watch.closings >= MOST_CLOSINGS) {
+        if (!profile(checkout).has(GatewayProfile.Feature.CLOSES_KEYS) || watch.closings >= MOST_CLOSINGS) {
             search.accept(checkout);
         } else {
             watch.closings++;
@@ -166,19 +166,19 @@ public final class SpareHolds {
     private void watchClosely(Checkout checkout, Watch watch, long askedMs) {
         Step own = checkout.steps().authorization();
         boolean gaveKeyUp = own.attempt() > 1 || own.operation().isEmpty();
-        long twinWatchMs = TWIN_WATCH_MS + profile().extraWaitMs();
+        long twinWatchMs = TWIN_WATCH_MS + profile(checkout).extraWaitMs();
         // The time of day keeps a shard that often changes hands from putting its search off for ever.
         boolean isRecent = dispatcher.loop().wallMs() - checkout.changedAtMs() < 2 * twinWatchMs;
         if (!gaveKeyUp && isRecent && askedMs < watch.sinceMs + twinWatchMs) {
             watch.dueMs = watch.sinceMs + twinWatchMs;
             return;
         }
-        long endMs = watch.sinceMs + (gaveKeyUp || !profile().promisesBounds() ? WATCH_MS : twinWatchMs);
+        long endMs = watch.sinceMs + (gaveKeyUp || !profile(checkout).promisesBounds() ? WATCH_MS : twinWatchMs);
         AbsenceProof absence =
                 watch.absence == null ? dispatcher.absenceProof(HoldSearch.authorizationOf(checkout)) : watch.absence;
         watch.absence = absence;
         absence.afterCanaries(
-                endMs - profile().searchLagMs(),
+                endMs - profile(checkout).searchLagMs(),
                 () -> watch.search.search(checkout, answer -> {
                     long watchedMs = askedMs - watch.sinceMs;
                     if (askedMs < endMs) {
@@ -203,7 +203,7 @@ public final class SpareHolds {
         dispatcher.leader().propose(LaterSearches.searched(id, watch.search.released(), conclusive));
     }
 
-    private GatewayProfile profile() {
-        return dispatcher.scheduler().gateway().profile();
+    private GatewayProfile profile(Checkout checkout) {
+        return dispatcher.gateways().of(checkout).gateway().profile();
     }
 }

@@ -27,7 +27,7 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
 /**
- * Finds out how the {@link Challenges} of one leader's checkouts have ended: from a callback, by a read when the client says
+ * Finds out how the {@link Challenges} of one leader's checkouts at one gateway have ended: from a callback, by a read when the client says
  * that the shopper is back, or by a read when one falls due. It only reads, and saves nothing, since the next leader finds
  * them due as well.
  *
@@ -63,6 +63,7 @@ public final class WaitingShoppers {
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
+    private final GatewayScheduler scheduler;
     private final Predicate<String> mustWait;
     private final Set<String> due = new HashSet<>();
 
@@ -100,23 +101,23 @@ public final class WaitingShoppers {
 
     private record Wait(GatewayCall call, Challenge challenge) {}
 
-    private WaitingShoppers(Orchestrator orchestrator, CallDispatcher dispatcher, Predicate<String> mustWait) {
+    WaitingShoppers(
+            Orchestrator orchestrator,
+            CallDispatcher dispatcher,
+            GatewayScheduler scheduler,
+            Predicate<String> mustWait) {
+        this.scheduler = scheduler;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         this.mustWait = mustWait;
         ledSinceMs = dispatcher.loop().wallMs();
     }
 
-    /** @param mustWait whether a restored cluster has yet to learn what became of a checkout */
-    public static WaitingShoppers attach(
-            Orchestrator orchestrator, CallDispatcher dispatcher, Predicate<String> mustWait) {
-        WaitingShoppers shoppers = new WaitingShoppers(orchestrator, dispatcher, mustWait);
-        dispatcher.onStrayAuthorization(shoppers::calledBack);
-        shoppers.expect(orchestrator.parkedHolds().mostUrgent());
-        if (shoppers.unmet > 0) {
-            dispatcher.leader().later(ALL_MET_MS, () -> shoppers.expect(0));
+    void expectInherited() {
+        expect(orchestrator.parkedHolds().mostUrgent());
+        if (unmet > 0) {
+            dispatcher.leader().later(ALL_MET_MS, () -> expect(0));
         }
-        return shoppers;
     }
 
     private void expect(long shoppers) {
@@ -125,11 +126,7 @@ public final class WaitingShoppers {
     }
 
     /** Keeps the node's {@link Crowd} up to date. A new leader meets each of those that it inherits at their next read. */
-    public void changed(Checkout checkout) {
-        Order order = checkout.order();
-        if (order.threeDSecure() == null) {
-            return;
-        }
+    void changed(Checkout checkout) {
         int hash = checkout.key().hashCode();
         if (crowd.containsKey(hash)) {
             capacity().crowd().leave(crowd.remove(hash));
@@ -145,19 +142,19 @@ public final class WaitingShoppers {
         }
     }
 
-    public void end() {
+    void end() {
         crowd.values().forEach((int captures) -> capacity().crowd().leave(captures));
         crowd.clear();
         expect(0);
     }
 
     /** How many are awake for a read that is still to be made or answered. */
-    public int unreadCount() {
+    int unreadCount() {
         return due.size() + lastLooks.size() - unanswered.size();
     }
 
     /** How many have expired, and wait for a last read that has failed so far. */
-    public int unansweredCount() {
+    int unansweredCount() {
         return unanswered.size();
     }
 
@@ -264,7 +261,7 @@ public final class WaitingShoppers {
     }
 
     /** A few reads follow, since one may be lost, or be ahead of the gateway's own news. */
-    public void shopperReturned(String id) {
+    void shopperReturned(String id) {
         if (waitOf(id) != null && !mustWait.test(id) && returned.put(id, READS_FOR_A_RETURN) == null) {
             readForReturn(id);
         }
@@ -290,7 +287,7 @@ public final class WaitingShoppers {
     }
 
     /** A callback's reference doesn't say which attempt made it. */
-    private void calledBack(Outcome outcome, long fingerprint) {
+    void calledBack(Outcome outcome, long fingerprint) {
         Wait wait = waitOf(outcome.ref().owner());
         if (wait == null || mustWait.test(outcome.ref().owner())) {
             return;
@@ -298,7 +295,7 @@ public final class WaitingShoppers {
         if (gateway().fingerprint(wait.call) == fingerprint) {
             dispatcher.leader().propose(Command.settle(outcome.about(wait.call.ref())));
         } else {
-            dispatcher.scheduler().meters().mismatchedCallback(outcome.ref());
+            scheduler.mismatchedCallback(outcome.ref());
         }
     }
 
@@ -311,7 +308,7 @@ public final class WaitingShoppers {
         }
         long askedMs = dispatcher.loop().nowMs();
         gateway().read(wait.call, wait.challenge.operation(), answer -> {
-            dispatcher.scheduler().observeShopperRead(id, answer, askedMs);
+            scheduler.observeShopperRead(answer, askedMs);
             if (passedInTime(wait, answer)) {
                 dispatcher.commit(new CheckoutCommand.PassedInTime(id));
             } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
@@ -359,10 +356,10 @@ public final class WaitingShoppers {
     }
 
     private GatewayCapacity capacity() {
-        return dispatcher.scheduler().capacity();
+        return scheduler.capacity();
     }
 
     private Gateway gateway() {
-        return dispatcher.scheduler().gateway();
+        return scheduler.gateway();
     }
 }

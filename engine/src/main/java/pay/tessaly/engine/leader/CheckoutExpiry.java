@@ -6,12 +6,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.BackgroundPace;
-import pay.tessaly.engine.gateway.WaitingShoppers;
+import pay.tessaly.engine.gateway.ShoppersByGateway;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -48,9 +48,9 @@ final class CheckoutExpiry {
     private final Loop loop;
     private final Leader leader;
     private final Orchestrator orchestrator;
-    private final WaitingShoppers shoppers;
+    private final ShoppersByGateway shoppers;
     private final Predicate<String> mustWait;
-    private final IntUnaryOperator takeSpareCalls;
+    private final UnaryOperator<List<String>> takeSpareCalls;
     private final BackgroundPace pace;
     private final Set<String> expired = new LinkedHashSet<>();
     private final Set<String> voiding = new HashSet<>();
@@ -64,15 +64,15 @@ final class CheckoutExpiry {
 
     /**
      * @param mustWait whether a checkout may not be given up yet
-     * @param takeSpareCalls grants up to the asked number of gateway calls that no checkout needs
+     * @param takeSpareCalls picks the holds whose gateways have a call to spare
      */
     CheckoutExpiry(
             Loop loop,
             Leader leader,
             Orchestrator orchestrator,
-            WaitingShoppers shoppers,
+            ShoppersByGateway shoppers,
             Predicate<String> mustWait,
-            IntUnaryOperator takeSpareCalls) {
+            UnaryOperator<List<String>> takeSpareCalls) {
         this.loop = loop;
         this.leader = leader;
         this.orchestrator = orchestrator;
@@ -100,9 +100,9 @@ final class CheckoutExpiry {
         if (challenge == null || expired.contains(idle.key()) || voiding.contains(idle.key())) {
             expired.add(idle.key());
         } else if (challenge.hasExpired(loop.wallMs())) {
-            shoppers.lookLast(idle.key(), () -> giveUp(idle.key()));
+            shoppers.of(idle).lookLast(idle.key(), () -> giveUp(idle.key()));
         } else {
-            shoppers.lookAt(idle.key());
+            shoppers.of(idle).lookAt(idle.key());
         }
     }
 
@@ -169,7 +169,7 @@ final class CheckoutExpiry {
                 .filter(mustWait.negate())
                 .limit(MAX_VOIDS_A_TICK)
                 .toList();
-        for (String id : ready.subList(0, takeSpareCalls.applyAsInt(ready.size()))) {
+        for (String id : takeSpareCalls.apply(ready)) {
             startVoid(id);
         }
     }

@@ -1,18 +1,23 @@
 package pay.tessaly.engine.leader;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.EarlyCaptures;
+import pay.tessaly.engine.gateway.ShoppersByGateway;
 import pay.tessaly.engine.gateway.SpareHolds;
-import pay.tessaly.engine.gateway.WaitingShoppers;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.metrics.StepSampler;
@@ -46,7 +51,7 @@ public final class CheckoutLeader extends SagaLeader {
     private final Inspector inspector;
     private final EarlyCaptures earlyCaptures;
     private final SpareHolds spareHolds;
-    private final WaitingShoppers shoppers;
+    private final ShoppersByGateway shoppers;
     private final CheckoutExpiry expiry;
     private final StepSampler steps;
     private final Runnable stopMeasuring;
@@ -63,12 +68,24 @@ public final class CheckoutLeader extends SagaLeader {
         spareHolds = new SpareHolds(orchestrator, laterSearches, dispatcher);
 
         relay = new OutboxRelay(context, leader, orchestrator, this);
-        shoppers = WaitingShoppers.attach(orchestrator, dispatcher, calls::isLookingUp);
+        shoppers = new ShoppersByGateway(orchestrator, dispatcher, calls::isLookingUp);
         expiry = new CheckoutExpiry(
-                context.reactor().loop(), leader, orchestrator, shoppers, calls::isLookingUp, admission::takeSpare);
-        steps = new StepSampler(
-                context.scheduler().meters().steps(), context.reactor().loop()::nowMs);
-        stopMeasuring = context.scheduler().meters().watch(this::measure);
+                context.reactor().loop(), leader, orchestrator, shoppers, calls::isLookingUp, this::takeSpareVoids);
+        steps = new StepSampler(context.meters().steps(), context.reactor().loop()::nowMs);
+        stopMeasuring = context.meters().watch(this::measure);
+    }
+
+    private List<String> takeSpareVoids(List<String> holds) {
+        Map<Integer, List<String>> byPlace =
+                holds.stream().collect(Collectors.groupingBy(id -> gatewayOf(id).place()));
+        List<String> granted = new ArrayList<>();
+        byPlace.forEach((place, ids) -> granted.addAll(
+                ids.subList(0, admission.takeSpare(context.gateways().at(place).capacity(), ids.size()))));
+        return granted;
+    }
+
+    private GatewayCapacity capacityFor(Checkout checkout) {
+        return context.gateways().of(checkout).capacity();
     }
 
     private void measure(Readings readings) {
@@ -134,7 +151,10 @@ public final class CheckoutLeader extends SagaLeader {
         if (orchestrator.find(submit.id()) != null) {
             return Decision.COMMIT;
         }
-        Answer refusal = admission.checkout(submit.id(), submit.order());
+        Answer refusal = admission.checkout(
+                submit.id(),
+                submit.order(),
+                context.gateways().of(submit.origin().gateway(), submit.id()).capacity());
         if (refusal == null && starting.add(submit.id())) {
             steps.admitted(submit.id());
             return new Decision.CommitInstead(submit.asProvedNew());
@@ -148,7 +168,12 @@ public final class CheckoutLeader extends SagaLeader {
             case CheckoutCommand.OfRestore(RestorationCommand.Resubmit resent) ->
                 orchestrator.find(resent.subject()) != null
                         ? null
-                        : admission.checkout(resent.subject(), resent.order());
+                        : admission.checkout(
+                                resent.subject(),
+                                resent.order(),
+                                context.gateways()
+                                        .of(resent.origin().gateway(), resent.subject())
+                                        .capacity());
             case CheckoutCommand.AskRefund refund -> admitTransfer(CheckoutScreen.keyOf(refund));
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 screen.isReplaying() ? null : admitTransfer(CheckoutScreen.keyOf(refund));
@@ -169,7 +194,7 @@ public final class CheckoutLeader extends SagaLeader {
         int legs = asked.seller().isEmpty() && orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 ? checkout.order().legCount()
                 : 1;
-        return admission.refunds(asked.checkout(), legs);
+        return admission.refunds(gatewayOf(asked.checkout()).capacity(), legs);
     }
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
@@ -181,9 +206,9 @@ public final class CheckoutLeader extends SagaLeader {
         }
         if (action == CheckoutCommand.Action.CAPTURE) {
             expiry.beforeCapture(id);
-            return admission.capture(checkout);
+            return admission.capture(checkout, capacityFor(checkout));
         }
-        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(id) : null;
+        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(capacityFor(checkout)) : null;
     }
 
     /** A repeat gets through, and so does a cancel that leaves the hold in place. */
@@ -193,9 +218,9 @@ public final class CheckoutLeader extends SagaLeader {
         }
         if (captures) {
             expiry.beforeCapture(id);
-            return admission.captureLeg(checkout);
+            return admission.captureLeg(checkout, capacityFor(checkout));
         }
-        return checkout.waitingLegs().size() == 1 ? admission.cancel(id) : null;
+        return checkout.waitingLegs().size() == 1 ? admission.cancel(capacityFor(checkout)) : null;
     }
 
     @Override

@@ -7,6 +7,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Instruction;
@@ -42,7 +43,7 @@ public final class LedgerLeader extends SagaLeader {
         duties = backOffice.start(leader, this::takeSpareForRun);
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
         screen = new LedgerScreen(context, ledger, calls, releases);
-        stopMeasuring = context.scheduler().meters().watch(releases::measure);
+        stopMeasuring = context.meters().watch(releases::measure);
         if (recovery != null) {
             recovery.searchForRuns(ledger, this::askHome);
         }
@@ -77,7 +78,12 @@ public final class LedgerLeader extends SagaLeader {
     }
 
     private int takeSpareForRun(int wanted) {
-        return Intake.PAYOUTS.isPaused(context.reactor().view().newest()) ? 0 : admission.takeSpareForRun(wanted);
+        int granted = Intake.PAYOUTS.isPaused(context.reactor().view().newest()) ? 0 : wanted;
+        for (GatewayEntry entry : context.gateways().roster().all()) {
+            granted = admission.takeSpareForRun(
+                    context.gateways().at(entry.place()).capacity(), granted);
+        }
+        return granted;
     }
 
     @Override

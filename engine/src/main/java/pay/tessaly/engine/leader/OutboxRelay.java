@@ -163,7 +163,7 @@ public final class OutboxRelay {
             if (posted.remaining() > 0) {
                 releases.addAll(posted.list(Funds::read));
             }
-            context.scheduler().meters().steps().posted(context.reactor().loop().nowMs() - sentMs);
+            context.meters().steps().posted(context.reactor().loop().nowMs() - sentMs);
             outages[ledgerShard] = null;
             postedUpTo[ledgerShard] = Math.max(postedUpTo[ledgerShard], end);
             dropPosted(ledgerShard);

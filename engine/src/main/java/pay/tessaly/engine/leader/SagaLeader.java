@@ -13,6 +13,8 @@ import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.Calls;
+import pay.tessaly.engine.gateway.GatewayScheduler;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.metrics.StepMeters;
 import pay.tessaly.engine.part.SagaDuty;
@@ -21,9 +23,11 @@ import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -59,12 +63,11 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 leader,
                 context.history(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
-        admission = new ShardAdmission(
-                reactor.loop(), leader, context.scheduler().capacity(), context.scheduler()::placeOf, this::capReached);
-        commits = context.scheduler().meters().steps().commits(context.shard().kind());
+        admission = new ShardAdmission(reactor.loop(), leader, this::capReached);
+        commits = context.meters().steps().commits(context.shard().kind());
         watches = new Watches(reactor.loop(), sagas, leader.gate());
         dispatcher = new CallDispatcher(
-                context.scheduler(),
+                context.gateways(),
                 context.feed(),
                 reactor.loop(),
                 leader,
@@ -72,8 +75,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 sagas.spoiledKeys(),
                 sagas::find,
                 command -> reactor.router().write(context.shard().id(), command, _ -> {}));
-        recovery = Recovery.ifNeeded(
-                reactor, leader, sagas, dispatcher, context.scheduler().gateway(), context.feed());
+        recovery = Recovery.ifNeeded(reactor, leader, sagas, dispatcher, context.gateways(), context.feed());
         calls = recovery == null ? new Calls.Direct(dispatcher) : recovery;
         sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(calls::inherit));
     }
@@ -109,16 +111,29 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
 
     private @Nullable Answer admitNewTransfer(String key) {
         return context.shard().kind().equals(ShardKinds.CHECKOUT)
-                ? admission.refunds(Saga.ownerOf(key), 1)
-                : admission.payout(Saga.ownerOf(key));
+                ? admission.refunds(gatewayOf(Saga.ownerOf(key)).capacity(), 1)
+                : admission.payout(context.gateways()
+                        .of(GatewayNumber.BY_HASH, Saga.ownerOf(key))
+                        .capacity());
+    }
+
+    /** With one gateway it reads nothing. */
+    GatewayScheduler gatewayOf(String checkout) {
+        Gateways gateways = context.gateways();
+        return gateways.roster().count() > 1 && sagas.find(checkout) instanceof Checkout found
+                ? gateways.of(found)
+                : gateways.of(GatewayNumber.BY_HASH, checkout);
     }
 
     private Answer admitAhead(String key, @Nullable Order order) {
         if (sagas.find(key) != null) {
             return OK;
         }
-        Answer refusal =
-                admission.ahead(key, () -> order == null ? admitNewTransfer(key) : admission.checkout(key, order));
+        Answer refusal = admission.ahead(
+                key,
+                () -> order == null
+                        ? admitNewTransfer(key)
+                        : admission.checkout(key, order, gatewayOf(key).capacity()));
         return refusal != null ? refusal : Answer.ok(Verdict.NOT_FOUND::writeReply);
     }
 
@@ -168,7 +183,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 reply.accept(OK);
             }
             case Instruction.Trace(String key, String traceId) -> {
-                context.scheduler().meters().log().trace(key, traceId);
+                context.meters().log().trace(key, traceId);
                 reply.accept(OK);
             }
             case Instruction.Verify asked -> reply.accept(Answer.ok(verify(asked)::writeReply));
@@ -214,7 +229,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     void changed(Saga saga) {
         watches.changed(saga);
         if (saga.isFinal()) {
-            context.scheduler().meters().finished(saga);
+            context.meters().finished(saga);
         }
         calls.changed(saga);
     }

@@ -4,8 +4,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.gateway.GatewayScheduler;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.ShardFeed;
+import pay.tessaly.engine.metrics.Meters;
 
 /**
  * Where one replica of a shard runs.
@@ -16,6 +17,10 @@ public record ShardContext(
         Reactor reactor,
         Shard shard,
         ShardHistory history,
-        GatewayScheduler scheduler,
+        Gateways gateways,
         ShardFeed feed,
-        AtomicInteger lastAnswers) {}
+        AtomicInteger lastAnswers) {
+    public Meters meters() {
+        return gateways.meters();
+    }
+}

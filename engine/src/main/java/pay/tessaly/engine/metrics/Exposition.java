@@ -42,8 +42,8 @@ public final class Exposition {
     private static MetricSnapshot snapshot(Metric metric, Readings readings) {
         String name = "tpay_" + Json.name(metric);
         Map<Labels, long[]> series = new HashMap<>();
-        readings.series(metric).forEach((values, cells) -> series.put(Labels.of(metric.labels(), values), cells));
-        if (series.isEmpty() && metric.labels().isEmpty()) {
+        readings.series(metric).forEach((values, cells) -> series.put(labels(metric, values), cells));
+        if (series.isEmpty() && metric.labels().stream().allMatch("gateway"::equals)) {
             series.put(Labels.EMPTY, new long[Times.BUCKETS + 1]);
         }
         return switch (metric.type()) {
@@ -54,6 +54,13 @@ public final class Exposition {
             case TIMES ->
                 histogram(name + "_seconds", series).help(metric.help()).build();
         };
+    }
+
+    /** An empty {@code gateway}, which comes last, is left out. */
+    private static Labels labels(Metric metric, List<String> values) {
+        int count = values.size()
+                - (metric.labels().contains("gateway") && values.getLast().isEmpty() ? 1 : 0);
+        return Labels.of(metric.labels().subList(0, count), values.subList(0, count));
     }
 
     private static CounterSnapshot.Builder counter(String name, Map<Labels, long[]> series) {

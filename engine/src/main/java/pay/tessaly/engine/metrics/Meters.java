@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Checkout;
-import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 
 /** One reactor's counters. Only that reactor touches them, so counting is a plain increment. */
@@ -53,8 +52,7 @@ public final class Meters {
     private final Map<List<String>, RouteMeter> routes = new LinkedHashMap<>();
     private final Map<Refusal, Long> refusals = new LinkedHashMap<>();
     private final long[] checkouts = new long[Checkout.Reason.values().length];
-    private final long[] calls = new long[CallResult.values().length];
-    private final Times callTimes = new Times();
+
     private final StepMeters steps = new StepMeters();
     private final Set<Consumer<Readings>> gauges = new LinkedHashSet<>();
 
@@ -89,16 +87,6 @@ public final class Meters {
         log.finished(saga);
     }
 
-    public void called(CallResult result, long durationMs) {
-        calls[result.ordinal()]++;
-        callTimes.add(durationMs);
-    }
-
-    public void mismatchedCallback(OperationRef ref) {
-        calls[CallResult.MISMATCH.ordinal()]++;
-        log.mismatch(ref);
-    }
-
     /** The gauge is called on this reactor at every reading, until the task that this returns is run. */
     public Runnable watch(Consumer<Readings> gauge) {
         gauges.add(gauge);
@@ -125,10 +113,7 @@ public final class Meters {
                     checkouts[reason.ordinal()],
                     reason == Checkout.Reason.NONE ? "completed" : Json.name(reason));
         }
-        for (CallResult result : CallResult.values()) {
-            readings.add(Metric.GATEWAY_CALLS, calls[result.ordinal()], Json.name(result));
-        }
-        readings.add(Metric.GATEWAY_CALL_DURATION, List.of(), callTimes.cells);
+
         steps.addTo(readings);
         gauges.forEach(gauge -> gauge.accept(readings));
     }

@@ -9,13 +9,16 @@ public enum Metric {
     REFUSALS(Type.COUNTER, "Requests that were answered with 429, 503 or 504.", "status", "cause"),
     CHECKOUTS(Type.COUNTER, "Checkouts that ended: completed, or why they were compensated.", "outcome"),
     OPEN_CHECKOUTS(Type.GAUGE, "Checkouts that are neither final nor parked, on the shards that this node leads."),
-    GATEWAY_CALLS(Type.COUNTER, "Requests to the card gateway.", "result"),
-    GATEWAY_CALL_DURATION(Type.TIMES, "Time until the gateway answered or the request timed out."),
-    OPEN_GATEWAY_CALLS(Type.GAUGE, "Gateway operations that await their outcome."),
+    GATEWAY_CALLS(Type.COUNTER, "Requests to the card gateway.", "result", "gateway"),
+    GATEWAY_CALL_DURATION(Type.TIMES, "Time until the gateway answered or the request timed out.", "gateway"),
+    OPEN_GATEWAY_CALLS(Type.GAUGE, "Gateway operations that await their outcome.", "gateway"),
     UNKNOWN_OUTCOMES(
-            Type.GAUGE, "Open gateway operations that have had a timeout or an error, and aren't known to be pending."),
-    UNKNOWN_OUTCOME_AGE(Type.AGE, "Time since the oldest operation with an unknown outcome was decided on."),
-    FAILING_UNDOINGS(Type.GAUGE, "Open voids and reversals that have failed at their ninth key or a later one."),
+            Type.GAUGE,
+            "Open gateway operations that have had a timeout or an error, and aren't known to be pending.",
+            "gateway"),
+    UNKNOWN_OUTCOME_AGE(Type.AGE, "Time since the oldest operation with an unknown outcome was decided on.", "gateway"),
+    FAILING_UNDOINGS(
+            Type.GAUGE, "Open voids and reversals that have failed at their ninth key or a later one.", "gateway"),
     OUTBOX_ENTRIES(Type.GAUGE, "Entries that the ledger has yet to acknowledge."),
     OUTBOX_LAG(Type.AGE, "The longest that a captured checkout has been waiting for the ledger."),
     REPLICAS(Type.GAUGE, "This node's replicas.", "state"),
@@ -35,8 +38,9 @@ public enum Metric {
     STORAGE_REPAIRS(Type.COUNTER, "Damage that was repaired.", "part"),
     HEALTH_CHECK_FAILING(Type.GAUGE, "1 while this node fails the health check.", "check"),
     NODE_IMPAIRED(Type.GAUGE, "1 while this node is worse off than its peers, and so leads nothing and is unready."),
-    PENDING_OPERATION_AGE(Type.AGE, "The age of the oldest operation that the gateway keeps pending.", "kind"),
-    AUTHORIZATIONS(Type.COUNTER, "Authorizations that the gateway answered.", "result"),
+    PENDING_OPERATION_AGE(
+            Type.AGE, "The age of the oldest operation that the gateway keeps pending.", "kind", "gateway"),
+    AUTHORIZATIONS(Type.COUNTER, "Authorizations that the gateway answered.", "result", "gateway"),
     PARKED_HOLDS(
             Type.GAUGE, "Manual checkouts that wait on disk for their capture, on the shards that this node leads."),
     CHECKOUT_STEP_DURATION(Type.TIMES, "Time of each step of one automatic checkout in 16.", "step"),
@@ -51,7 +55,9 @@ public enum Metric {
     WEBHOOK_LAG(Type.AGE, "How long the oldest event that a webhook hasn't taken has been waiting.", "webhook"),
     ARCHIVE_ON(Type.SHARED, "1 once the archive protects the cluster, and 0 while it is being turned on."),
     ARCHIVE_LAG(
-            Type.AGE, "How long the oldest entry has waited for the archive's store, or the store has been silent.");
+            Type.AGE, "How long the oldest entry has waited for the archive's store, or the store has been silent."),
+    GATEWAY_UNHEALTHY(Type.SHARED, "1 while this node passes over a gateway that isn't retired.", "gateway"),
+    GATEWAY_FAILOVERS(Type.COUNTER, "Authorizations in doubt that left this gateway for another.", "gateway");
 
     static final List<Metric> ALL = List.of(values());
 

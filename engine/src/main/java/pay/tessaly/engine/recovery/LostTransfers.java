@@ -5,8 +5,8 @@ import java.util.function.BooleanSupplier;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -39,7 +39,7 @@ final class LostTransfers {
     private final Reactor reactor;
     private final Leader leader;
     private final SagaStateMachine sagas;
-    private final Gateway gateway;
+    private final Gateways gateways;
     private final ShardFeed feed;
     private final Searches searches;
     private final SincePromotion sincePromotion;
@@ -52,14 +52,14 @@ final class LostTransfers {
             Reactor reactor,
             Leader leader,
             SagaStateMachine sagas,
-            Gateway gateway,
+            Gateways gateways,
             ShardFeed feed,
             Searches searches,
             SincePromotion sincePromotion) {
         this.reactor = reactor;
         this.leader = leader;
         this.sagas = sagas;
-        this.gateway = gateway;
+        this.gateways = gateways;
         this.feed = feed;
         this.searches = searches;
         this.sincePromotion = sincePromotion;
@@ -71,7 +71,9 @@ final class LostTransfers {
      * So may a client's payout, whose key protects it only if it goes to the same gateway again.
      */
     boolean mayBeForgotten(OperationRef ref) {
-        return stage() != RecoveryStage.LIVE || isOfRun(ref) || (ref.kind() == Kind.PAYOUT && gateway.count() > 1);
+        return stage() != RecoveryStage.LIVE
+                || isOfRun(ref)
+                || (ref.kind() == Kind.PAYOUT && gateways.roster().count() > 1);
     }
 
     /** Once the feed is judged, an unknown payout is booked in one step with its returns. A known one's may still be on their way. */
@@ -114,7 +116,7 @@ final class LostTransfers {
 
     /** A run that is made again may not divide a balance as the lost one did, so it wouldn't come upon a part that is still pending. */
     private void findPartAfter(OperationRef made, String currency) {
-        if (isOfRun(made) && gateway.count() > 1 && sagas.level().atLeast(FeatureLevel.V0_5)) {
+        if (isOfRun(made) && gateways.roster().count() > 1 && sagas.level().atLeast(FeatureLevel.V0_5)) {
             unanswered++;
             findPart(new OperationRef(Kind.PAYOUT, made.owner(), Run.payoutAfter(made.part()), 1), currency);
         }
@@ -199,7 +201,9 @@ final class LostTransfers {
         }
         OperationRef ref = call.ref();
         Declines.Saved saved = declines().find(decline);
-        if (saved == null || !(stage().hasResumed() || feed.readToEndMs(call.place(gateway.count())) > shownMs)) {
+        if (saved == null
+                || !(stage().hasResumed()
+                        || feed.readToEndMs(call.place(gateways.roster().founded())) > shownMs)) {
             leader.later(LOOK_EVERY_MS, () -> awaitFeed(call, decline, shownMs, isHeld, otherwise));
         } else if (saved.row() == Declines.Row.NOT_TAKEN
                 && feed.rowsOf(ref.owner()).stream()
@@ -225,7 +229,8 @@ final class LostTransfers {
     /** Returns whether the lost cluster asked another gateway than the call would. The payout is then moved there, which opens its call anew. */
     boolean moveIfElsewhere(GatewayCall call, GatewayOperation shown) {
         boolean isElsewhere = call.ref().kind() == Kind.PAYOUT
-                && shown.gateway().place(call.ref().owner(), gateway.count()) != call.place(gateway.count());
+                && shown.gateway().place(call.ref().owner(), gateways.roster().founded())
+                        != call.place(gateways.roster().founded());
         if (isElsewhere && sagas.level().atLeast(FeatureLevel.V0_5)) {
             leader.propose(new LedgerCommand.BookPayOut(payOutOf(call).at(shown.gateway()), ""));
         }

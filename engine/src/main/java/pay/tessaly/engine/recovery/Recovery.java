@@ -14,7 +14,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.Calls;
-import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -42,7 +42,7 @@ public final class Recovery implements Calls {
     private final Reactor reactor;
     private final SagaStateMachine sagas;
     private final CallDispatcher dispatcher;
-    private final Gateway gateway;
+    private final Gateways gateways;
     private final SincePromotion sincePromotion;
     private final Searches searches;
     private final LostTransfers lostTransfers;
@@ -59,16 +59,16 @@ public final class Recovery implements Calls {
             Leader leader,
             SagaStateMachine sagas,
             CallDispatcher dispatcher,
-            Gateway gateway,
+            Gateways gateways,
             ShardFeed feed) {
         this.reactor = reactor;
         this.leader = leader;
         this.sagas = sagas;
         this.dispatcher = dispatcher;
-        this.gateway = gateway;
-        sincePromotion = new SincePromotion(reactor, gateway);
-        searches = new Searches(reactor, leader, gateway, feed, sincePromotion);
-        lostTransfers = new LostTransfers(reactor, leader, sagas, gateway, feed, searches, sincePromotion);
+        this.gateways = gateways;
+        sincePromotion = new SincePromotion(reactor, gateways);
+        searches = new Searches(reactor, leader, gateways, feed, sincePromotion);
+        lostTransfers = new LostTransfers(reactor, leader, sagas, gateways, feed, searches, sincePromotion);
         held = new HeldCalls(reactor, leader, dispatcher, searches, lostTransfers, this::isOutdated);
         doubted = sagas instanceof Orchestrator shard
                 ? new DoubtedCheckouts(
@@ -85,13 +85,13 @@ public final class Recovery implements Calls {
             Leader leader,
             SagaStateMachine sagas,
             CallDispatcher dispatcher,
-            Gateway gateway,
+            Gateways gateways,
             ShardFeed feed) {
         boolean isNeeded = RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE
                 || (sagas instanceof Orchestrator shard
                         ? shard.restoration().count() > 0
                         : RecoveryStage.hasOutwaited(reactor.view().placement()));
-        return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateway, feed) : null;
+        return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateways, feed) : null;
     }
 
     /** @param askHome gives the home shard's answer, or null */
@@ -199,7 +199,7 @@ public final class Recovery implements Calls {
             return Answer.unavailable("the cluster was restored, and is finding out what became of this checkout");
         }
         if (isReplaying() && sagas.find(id) instanceof Checkout checkout && isNewCapture.test(checkout)) {
-            return Answer.ok(Verdict.ofUntraced(gateway.profile().promisesBounds())::writeReply);
+            return Answer.ok(Verdict.ofUntraced(gateways.weakestProfile().promisesBounds())::writeReply);
         }
         return null;
     }

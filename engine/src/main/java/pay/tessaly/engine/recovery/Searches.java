@@ -10,9 +10,9 @@ import java.util.stream.Stream;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.EveryGateway;
-import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.ShardFeed;
@@ -51,10 +51,10 @@ final class Searches {
     private int inFlight;
     private boolean ended;
 
-    Searches(Reactor reactor, Leader leader, Gateway gateway, ShardFeed feed, SincePromotion sincePromotion) {
+    Searches(Reactor reactor, Leader leader, Gateways all, ShardFeed feed, SincePromotion sincePromotion) {
         this.reactor = reactor;
         this.leader = leader;
-        gateways = new EveryGateway(gateway);
+        gateways = new EveryGateway(all);
         this.feed = feed;
         this.sincePromotion = sincePromotion;
         references = new References(reactor.view().placement().clusterName());

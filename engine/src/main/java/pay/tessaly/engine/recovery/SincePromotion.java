@@ -4,7 +4,7 @@ import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.gateway.Gateway;
+import pay.tessaly.engine.gateway.Gateways;
 
 /**
  * How long ago the lost cluster stopped, at least, by one leader's steady clock. The first to have outwaited its
@@ -18,13 +18,13 @@ final class SincePromotion {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Reactor reactor;
-    private final Gateway gateway;
+    private final Gateways gateways;
     private long promotedMs = NEVER;
     private boolean isTelling;
 
-    SincePromotion(Reactor reactor, Gateway gateway) {
+    SincePromotion(Reactor reactor, Gateways gateways) {
         this.reactor = reactor;
-        this.gateway = gateway;
+        this.gateways = gateways;
     }
 
     /** A slower gateway's extra time doesn't count. */
@@ -32,7 +32,9 @@ final class SincePromotion {
         return hasSeenPromotion()
                 ? Math.max(
                         0,
-                        reactor.loop().nowMs() - promotedMs - gateway.profile().extraWaitMs())
+                        reactor.loop().nowMs()
+                                - promotedMs
+                                - gateways.weakestProfile().extraWaitMs())
                 : 0;
     }
 
@@ -40,7 +42,7 @@ final class SincePromotion {
         Placement placement = reactor.view().placement();
         RecoveryStage stage = RecoveryStage.of(placement);
         long nowMs = reactor.loop().nowMs();
-        long extraMs = gateway.profile().extraWaitMs();
+        long extraMs = gateways.weakestProfile().extraWaitMs();
         if (RecoveryStage.isOutwaited(placement)) {
             promotedMs = Math.min(promotedMs, nowMs - extraMs - PROOF_AFTER_MS);
         } else if (stage == RecoveryStage.REPLAYING) {

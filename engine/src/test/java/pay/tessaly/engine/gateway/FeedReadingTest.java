@@ -60,8 +60,8 @@ class FeedReadingTest {
                 {"operations": [{"id": "op_back", "type": "chargeback", "reference": "%s", "status": "succeeded", "parent": "op_capture"}]}""";
         String capture = """
                 {"id": "op_capture", "type": "capture", "reference": "%s", "status": "succeeded", "amount": 5, "currency": "USD", "parent": "op_hold"}""";
-        Function<String, HttpGateway> showing = body ->
-                new HttpGateway(List.of(answering(body)), "key", references, new CallTimeouts(new SteppedLoop()));
+        Function<String, HttpGateway> showing =
+                body -> new HttpGateway(answering(body), "key", references, new CallTimeouts(new SteppedLoop()));
         List<GatewayResult> seen = new ArrayList<>();
 
         showing.apply(found.formatted("another")).search(call, seen::add);

@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Gate;
@@ -96,7 +97,8 @@ class GatewaySchedulerTest {
     }
 
     private final SteppedLoop loop = new SteppedLoop();
-    private final GatewayCapacity capacity = new GatewayCapacity(0);
+    private final List<GatewayCapacity> capacities = List.of(new GatewayCapacity(0), new GatewayCapacity(0));
+    private final GatewayCapacity capacity = capacities.getFirst();
     private boolean hasLease = true;
     private int looksAtLease;
 
@@ -110,7 +112,7 @@ class GatewaySchedulerTest {
     }
 
     private @Nullable String whyFullAt(int place) {
-        return capacity.admit(Priority.AUTHORIZATION, place, 2, 900_000, loop.nowMs);
+        return capacities.get(place).admit(Priority.AUTHORIZATION, 0, 2, 900_000, loop.nowMs);
     }
 
     /** A thousand, on a reactor that has settled nothing yet. */
@@ -119,12 +121,27 @@ class GatewaySchedulerTest {
     }
 
     private void startCalls(List<HttpGateway.Endpoint> endpoints, OperationRef.Kind kind, int count) {
-        var timeouts = new CallTimeouts(loop);
-        var gateway = new HttpGateway(endpoints, "key", new References("test"), timeouts);
-        var scheduler = new GatewayScheduler(
-                loop, gateway, endpoints.size(), capacity, timeouts, () -> 86_400_000, new Meters(loop));
+        var roster = new GatewayRoster(
+                IntStream.range(0, endpoints.size())
+                        .mapToObj(GatewayEntry::ofFlag)
+                        .toList(),
+                endpoints.size());
+        var meters = new Meters(loop);
+        IntFunction<GatewayScheduler> schedulers = place -> {
+            var timeouts = new CallTimeouts(loop);
+            var gateway = new HttpGateway(endpoints.get(place), "key", new References("test"), timeouts);
+            return new GatewayScheduler(
+                    loop,
+                    gateway,
+                    place,
+                    capacities.get(place),
+                    new GatewayHealth(),
+                    timeouts,
+                    () -> 86_400_000,
+                    meters);
+        };
         var dispatcher = new CallDispatcher(
-                scheduler,
+                new Gateways(() -> roster, schedulers, meters),
                 new ShardFeed(new References("test")),
                 loop,
                 new TestLeader(),
@@ -152,9 +169,9 @@ class GatewaySchedulerTest {
         for (loop.nowMs = 0; loop.nowMs < 8000; loop.nowMs += 100) {
             loop.runTimers();
         }
-        assertThat(whyFullAt(0)).contains("isn't answering");
+        assertThat(whyFullAt(0)).contains(status == 0 ? "isn't answering" : "rate limit");
         assertThat(whyFullAt(1)).isNull();
-        assertThat(capacity.mustQueue(Priority.AUTHORIZATION)).isFalse();
+        assertThat(capacities.get(1).mustQueue(Priority.AUTHORIZATION)).isFalse();
     }
 
     /** Makes a capture, unless it has made one within this time. */
@@ -174,7 +191,6 @@ class GatewaySchedulerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "one-limited-gateway-slows-all", withExceptions = AssertionError.class)
     void oneGatewayAtItsRateLimitStopsOnlyItsOwnCheckouts() {
         startCalls(List.of(capturingEvery(100), capturingEvery(0)));
         for (loop.nowMs = 0; loop.nowMs < 8000; loop.nowMs += 100) {

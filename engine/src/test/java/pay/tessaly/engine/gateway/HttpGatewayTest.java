@@ -45,8 +45,7 @@ class HttpGatewayTest {
         };
         List<GatewayResult> seen = new ArrayList<>();
         request.accept(
-                new HttpGateway(List.of(endpoint), "key", new References("t"), new CallTimeouts(new SteppedLoop())),
-                seen::add);
+                new HttpGateway(endpoint, "key", new References("t"), new CallTimeouts(new SteppedLoop())), seen::add);
         return seen.getFirst();
     }
 

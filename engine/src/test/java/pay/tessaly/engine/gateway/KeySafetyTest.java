@@ -66,7 +66,7 @@ class KeySafetyTest {
     @ValueSource(longs = {40_000, 68_000, 900_000, 86_400_000})
     void theSafeWindowAllowsForAClockThatIsTwoPercentSlow(long keyTtlMs) {
         GatewayProfile profile = new HttpGateway(
-                        List.of(), "key", new References("test"), new CallTimeouts(new SteppedLoop()))
+                        (_, _, _) -> {}, "key", new References("test"), new CallTimeouts(new SteppedLoop()))
                 .profile();
         long windowMs = profile.replayWindowMs(keyTtlMs);
         long lastArrivalMs = (windowMs + HttpClient.UNWRITTEN_MS_MAX) * 102 / 100 + profile.heldUpMs();

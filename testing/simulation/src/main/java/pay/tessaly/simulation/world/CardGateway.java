@@ -77,6 +77,14 @@ public final class CardGateway implements Surroundings {
                 nowUs());
     }
 
+    public static URI urlOf(int place) {
+        return URI.create("https://gateway-" + place);
+    }
+
+    static int placeAt(URI url) {
+        return Integer.parseInt(url.getHost().substring("gateway-".length()));
+    }
+
     public void setWeather(Weather weather) {
         gateway.schedule(Schedule.steady(weather), nowUs());
     }

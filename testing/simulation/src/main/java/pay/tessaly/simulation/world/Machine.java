@@ -22,6 +22,7 @@ import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.engine.gateway.GatewayFlags;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.secret.Seal;
@@ -156,9 +157,8 @@ public final class Machine {
             server = new Server(
                     config(consent),
                     host,
-                    reactor -> world.gateways().stream()
-                            .map(gateway -> gateway.endpoint(this, loops.get(reactor)))
-                            .toList(),
+                    (reactor, url) ->
+                            world.gateways().get(CardGateway.placeAt(url)).endpoint(this, loops.get(reactor)),
                     (reactor, _) -> world.receiver(loops.get(reactor)));
             consent.redeem(host, acceptDataLoss ? lossNames() : List.of());
             server.node().observeMessages(message -> started.spend(messageCostUs.applyAsLong(message)));
@@ -188,10 +188,15 @@ public final class Machine {
                 new NodeConfig(
                         member, world.seeds(), consent, world.shape().logSegmentBytes(), clusterSettings(), build),
                 Client.ADMIN_KEY,
-                CardGateway.KEY,
+                new GatewayFlags(
+                        IntStream.range(0, world.gateways().size())
+                                .mapToObj(CardGateway::urlOf)
+                                .toList(),
+                        CardGateway.KEY,
+                        world.shape().keyTtlMs(),
+                        gatewayProfile,
+                        false),
                 new WebhookSecret(CardGateway.WEBHOOK_SECRET),
-                world.shape().keyTtlMs(),
-                gatewayProfile,
                 new Seal(clusterSecret),
                 false);
     }

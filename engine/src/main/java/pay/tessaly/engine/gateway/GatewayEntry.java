@@ -1,0 +1,105 @@
+package pay.tessaly.engine.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.saga.GatewayNumber;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One gateway as the cluster's settings have it. One of {@code --gateway} takes whatever it lacks here from each node's flags.
+ *
+ * @param place counts from 0, and is never given to another
+ * @param url empty for the node's own
+ * @param sealedKey empty for {@code TPAY_GATEWAY_KEY}
+ * @param sealedSecret signs its callbacks. Empty for the cluster's secret, and {@link #DISTRUSTED} for none
+ * @param keyTtlMs 0 for the node's own
+ * @param rate the requests a second that it is declared to take, or 0
+ */
+public record GatewayEntry(
+        int place,
+        String name,
+        State state,
+        String url,
+        String sealedKey,
+        String sealedSecret,
+        long keyTtlMs,
+        @Nullable GatewayProfile profile,
+        int rate) {
+    public static final String PREFIX = "gateway/";
+    public static final String DISTRUSTED = "?";
+
+    /** It only says what new work is taken. A call that is committed goes out in any state. */
+    public enum State {
+        ACTIVE,
+        /** It gets no new order. */
+        DRAINING,
+        /** It gets no refund or payout either. */
+        RETIRED
+    }
+
+    /** One of {@code --gateway} that nobody has said anything else of. */
+    public static GatewayEntry ofFlag(int place) {
+        return new GatewayEntry(place, usualName(place), State.ACTIVE, "", "", "", 0, null, 0);
+    }
+
+    static String usualName(int place) {
+        return "gateway-" + (place + 1);
+    }
+
+    public GatewayNumber number() {
+        return GatewayNumber.of(place + 1);
+    }
+
+    public boolean isRetired() {
+        return state == State.RETIRED;
+    }
+
+    public GatewayEntry in(State other) {
+        return new GatewayEntry(place, name, other, url, sealedKey, sealedSecret, keyTtlMs, profile, rate);
+    }
+
+    /** For a restored cluster, since its secret may have leaked and been replaced after the backup. */
+    public GatewayEntry distrusted() {
+        return sealedSecret.isEmpty()
+                ? this
+                : new GatewayEntry(place, name, state, url, sealedKey, DISTRUSTED, keyTtlMs, profile, rate);
+    }
+
+    /** Whether a request goes to the same address, with the same key. */
+    public boolean isReachedLike(GatewayEntry other) {
+        return url.equals(other.url) && sealedKey.equals(other.sealedKey);
+    }
+
+    public Map<String, String> asSetting() {
+        byte[] value = Json.object(json -> {
+            json.writeStringProperty("name", name)
+                    .writeStringProperty("state", state.name())
+                    .writeStringProperty("url", url)
+                    .writeStringProperty("key", sealedKey)
+                    .writeStringProperty("secret", sealedSecret)
+                    .writeNumberProperty("key_ttl_ms", keyTtlMs)
+                    .writeNumberProperty("rate", rate);
+            if (profile != null) {
+                profile.write("profile", json);
+            }
+        });
+        return Map.of(PREFIX + place, new String(value, UTF_8));
+    }
+
+    static GatewayEntry parse(int place, String setting) {
+        JsonNode json = Json.MAPPER.readTree(setting);
+        return new GatewayEntry(
+                place,
+                json.path("name").asString(),
+                State.valueOf(json.path("state").asString()),
+                json.path("url").asString(),
+                json.path("key").asString(),
+                json.path("secret").asString(),
+                json.path("key_ttl_ms").asLong(),
+                json.has("profile") ? GatewayProfile.of(json.path("profile")) : null,
+                json.path("rate").asInt());
+    }
+}

@@ -1,0 +1,105 @@
+package pay.tessaly.engine.gateway;
+
+/**
+ * Whether one node should send new orders to a gateway, if they could go to another. It is a circuit breaker that goes by silence: the
+ * gateway has been asked again and again, and for some seconds has answered nothing, or made no authorization. That shows sooner
+ * than any call times out. It is only ever a hint, so no promise about money rests on it.
+ */
+public final class GatewayHealth {
+    private static final long MIN_PATIENCE_MS = 2000;
+
+    /** Only an order can show that authorizations work again, so one is let through this often. */
+    private static final long TRIAL_EVERY_MS = 2000;
+
+    /** The same while even the probes go unanswered, in case it is only the search that is down. */
+    private static final long BLIND_TRIAL_EVERY_MS = 30_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** What one reactor has seen since its last report. */
+    static final class Sightings {
+        int requests;
+        int answers;
+        long answerMs;
+        int authorizations;
+        int authorized;
+    }
+
+    /** It counts from the second request, since one may just be lost. */
+    private static final class Silence {
+        int requests;
+        long sinceMs = NEVER;
+
+        void add(int asked, boolean isBroken, long nowMs) {
+            requests = isBroken ? 0 : Math.min(2, requests + asked);
+            sinceMs = requests < 2 ? NEVER : Math.min(sinceMs, nowMs);
+        }
+    }
+
+    private final Silence ofAll = new Silence();
+    private final Silence ofAuthorizations = new Silence();
+    private double answerMs;
+    private long lastTrialMs = Long.MIN_VALUE;
+    private boolean hasAnswered;
+    private volatile long downAtMs = NEVER;
+    private volatile String fault = "";
+
+    synchronized void report(Sightings seen, long nowMs) {
+        // After an outage of everything, the authorizations that it swallowed say nothing.
+        boolean isBack = seen.answers > 0 && isSilent(nowMs);
+        if (seen.answers > 0) {
+            hasAnswered = true;
+            answerMs += ((double) seen.answerMs / seen.answers - answerMs) / 8;
+        }
+        ofAll.add(seen.requests, seen.answers > 0, nowMs);
+        ofAuthorizations.add(seen.authorizations, seen.authorized > 0 || isBack, nowMs);
+        long sinceMs = Math.min(ofAll.sinceMs, ofAuthorizations.sinceMs);
+        downAtMs = sinceMs == NEVER ? NEVER : sinceMs + patienceMs();
+    }
+
+    /** After this long an answer is overdue. */
+    synchronized long patienceMs() {
+        return Math.max(MIN_PATIENCE_MS, (long) (2 * answerMs));
+    }
+
+    /** Whether it answers no request at all. */
+    public synchronized boolean isSilent(long nowMs) {
+        return ofAll.sinceMs <= nowMs - patienceMs();
+    }
+
+    public boolean isHealthy(long nowMs) {
+        return nowMs < downAtMs && fault.isEmpty();
+    }
+
+    /** Whether an order may go there now. If it isn't healthy, that order is its trial. */
+    boolean takesOrder(long nowMs) {
+        return isHealthy(nowMs) || (fault.isEmpty() && takeTrial(nowMs));
+    }
+
+    private synchronized boolean takeTrial(long nowMs) {
+        boolean isDue =
+                nowMs - Math.max(lastTrialMs, downAtMs) >= (isSilent(nowMs) ? BLIND_TRIAL_EVERY_MS : TRIAL_EVERY_MS);
+        lastTrialMs = isDue ? nowMs : lastTrialMs;
+        return isDue;
+    }
+
+    /** Whether it has answered nothing since this was last asked. Out of turn, it must also owe an answer. */
+    synchronized boolean needsProbe(boolean hasTurn) {
+        boolean wasQuiet = !hasAnswered;
+        hasAnswered = false;
+        return wasQuiet && (hasTurn || ofAll.requests > 0);
+    }
+
+    /** @param found what is wrong with its address or key, or empty */
+    void setFault(String found) {
+        fault = found;
+    }
+
+    /** Why it isn't healthy, or empty. */
+    public String problem(long nowMs) {
+        if (!fault.isEmpty() || isHealthy(nowMs)) {
+            return fault;
+        }
+        return isSilent(nowMs) ? "it doesn't answer" : "it makes no authorizations";
+    }
+}

@@ -1,0 +1,132 @@
+package pay.tessaly.engine.gateway;
+
+import java.net.URI;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.secret.Seal;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/** Connects one node to each gateway, at the address and with the key that the {@link GatewayRoster} has at the time. */
+public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
+    /** By then the requests to an old address have timed out. */
+    private static final long CLOSE_AFTER_MS = 60_000;
+
+    /** Makes a client that answers on this reactor. */
+    @FunctionalInterface
+    public interface Dialer {
+        HttpGateway.Endpoint dial(int reactor, URI url);
+    }
+
+    /** A client of its own, which follows the roster. Its callers give {@code TPAY_GATEWAY_KEY}, and it puts the gateway's own key there. */
+    public HttpGateway.Endpoint to(int place, Reactor reactor) {
+        return new Following(place, reactor);
+    }
+
+    /** A client for a gateway just as it is given, which needn't be in the roster. Close it afterwards. */
+    public HttpGateway.Endpoint to(GatewayEntry entry, Reactor reactor) {
+        String key = keyOf(entry);
+        if (key == null) {
+            return unreachable(reactor);
+        }
+        HttpGateway.Endpoint client = dialer.dial(reactor.index(), urlOf(entry));
+        return key.equals(flags.key()) ? client : new WithKey(client, "Bearer " + key);
+    }
+
+    /** One for each gateway that the roster has whenever the list is read. */
+    public <T> List<T> forEach(Reactor reactor, IntFunction<T> maker) {
+        List<T> made = new ArrayList<>();
+        return new AbstractList<>() {
+            @Override
+            public T get(int place) {
+                while (made.size() <= place) {
+                    made.add(maker.apply(made.size()));
+                }
+                return made.get(place);
+            }
+
+            @Override
+            public int size() {
+                View view = reactor.view();
+                return Math.max(
+                        flags.urls().size(),
+                        view.hasPlacement() ? GatewayRoster.of(view.newest()).count() : 0);
+            }
+        };
+    }
+
+    public URI urlOf(GatewayEntry entry) {
+        return entry.url().isEmpty() ? flags.urls().get(entry.place()) : URI.create(entry.url());
+    }
+
+    /** Null if it was saved under another cluster secret. */
+    public @Nullable String keyOf(GatewayEntry entry) {
+        return entry.sealedKey().isEmpty() ? flags.key() : seal.open(entry.sealedKey());
+    }
+
+    private static HttpGateway.Endpoint unreachable(Reactor reactor) {
+        return (_, _, then) -> reactor.loop().execute(() -> then.accept(Response.NOT_SENT));
+    }
+
+    private record WithKey(HttpGateway.Endpoint client, String authorization) implements HttpGateway.Endpoint {
+        @Override
+        public void send(Request request, long timeoutMs, Consumer<Response> then) {
+            List<String> fields = new ArrayList<>();
+            request.headers()
+                    .forEach((name, value) ->
+                            Collections.addAll(fields, name, name.equals("authorization") ? authorization : value));
+            Headers headers = Headers.of(fields.toArray(String[]::new));
+            client.send(new Request(request.method(), request.target(), headers, request.body()), timeoutMs, then);
+        }
+
+        @Override
+        public void close() {
+            client.close();
+        }
+    }
+
+    private final class Following implements HttpGateway.Endpoint {
+        private final int place;
+        private final Reactor reactor;
+        private long version = Long.MIN_VALUE;
+        private @Nullable GatewayEntry reached;
+        private HttpGateway.Endpoint client;
+
+        Following(int place, Reactor reactor) {
+            this.place = place;
+            this.reactor = reactor;
+            client = unreachable(reactor);
+        }
+
+        @Override
+        public void send(Request request, long timeoutMs, Consumer<Response> then) {
+            Placement newest = reactor.view().hasPlacement() ? reactor.view().newest() : null;
+            if (newest == null || newest.version() != version) {
+                version = newest == null ? version : newest.version();
+                GatewayEntry entry =
+                        newest == null ? null : GatewayRoster.of(newest).at(place);
+                follow(entry == null && place < flags.urls().size() ? GatewayEntry.ofFlag(place) : entry);
+            }
+            client.send(request, timeoutMs, then);
+        }
+
+        private void follow(@Nullable GatewayEntry entry) {
+            if (entry != null && (reached == null || !entry.isReachedLike(reached))) {
+                if (reached != null) {
+                    reactor.loop().schedule(CLOSE_AFTER_MS, client::close);
+                }
+                reached = entry;
+                client = to(entry, reactor);
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.engine.metrics.Readings;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
+
+/** All the gateways, as one reactor sees them. They share nothing: each has its own queue, limit, timeouts and health. */
+public final class Gateways {
+    private final Supplier<GatewayRoster> roster;
+    private final IntFunction<GatewayScheduler> maker;
+    private final Meters meters;
+    private final List<GatewayScheduler> made = new ArrayList<>();
+
+    /** @param maker is asked once for each place */
+    public Gateways(Supplier<GatewayRoster> roster, IntFunction<GatewayScheduler> maker, Meters meters) {
+        this.roster = roster;
+        this.maker = maker;
+        this.meters = meters;
+        meters.watch(this::measure);
+    }
+
+    /** A cluster with one gateway has no label for it. */
+    private void measure(Readings readings) {
+        GatewayRoster now = roster();
+        now.all()
+                .forEach(entry ->
+                        at(entry.place()).measure(readings, now.count() == 1 ? "" : entry.name(), entry.isRetired()));
+    }
+
+    public GatewayRoster roster() {
+        return roster.get();
+    }
+
+    public Meters meters() {
+        return meters;
+    }
+
+    /** The calls of a gateway that this node has yet to hear of go unanswered until it has. */
+    public GatewayScheduler at(int place) {
+        while (made.size() <= place) {
+            made.add(maker.apply(made.size()));
+        }
+        return made.get(place);
+    }
+
+    /** @param owner the checkout, or a payout's seller */
+    public GatewayScheduler of(GatewayNumber gateway, String owner) {
+        return at(roster().placeOf(gateway, owner));
+    }
+
+    public GatewayScheduler of(GatewayCall call) {
+        return of(call.gateway(), call.ref().owner());
+    }
+
+    public GatewayScheduler of(Checkout checkout) {
+        return of(checkout.gateway(), checkout.key());
+    }
+
+    /** Only what all of them promise. For what a restore has lost, which may be at any. */
+    public GatewayProfile weakestProfile() {
+        return IntStream.range(0, roster().count())
+                .mapToObj(place -> at(place).gateway().profile())
+                .reduce(GatewayProfile::and)
+                .orElseThrow();
+    }
+}

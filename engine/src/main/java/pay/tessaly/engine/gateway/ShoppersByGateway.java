@@ -1,0 +1,71 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Orchestrator;
+
+/** One leader's {@link WaitingShoppers} at each gateway, so that no gateway's reads wait for another's. */
+public final class ShoppersByGateway {
+    private final Orchestrator orchestrator;
+    private final CallDispatcher dispatcher;
+    private final Predicate<String> mustWait;
+    private final Map<Integer, WaitingShoppers> byPlace = new TreeMap<>();
+
+    /** @param mustWait whether a restored cluster has yet to learn what became of a checkout */
+    public ShoppersByGateway(Orchestrator orchestrator, CallDispatcher dispatcher, Predicate<String> mustWait) {
+        this.orchestrator = orchestrator;
+        this.dispatcher = dispatcher;
+        this.mustWait = mustWait;
+        dispatcher.onStrayAuthorization((outcome, fingerprint) ->
+                ifWaiting(outcome.ref().owner(), shoppers -> shoppers.calledBack(outcome, fingerprint)));
+        // Those that it inherits may be at any.
+        dispatcher
+                .gateways()
+                .roster()
+                .all()
+                .forEach(entry -> at(dispatcher.gateways().at(entry.place())).expectInherited());
+    }
+
+    public WaitingShoppers of(Checkout checkout) {
+        return at(dispatcher.gateways().of(checkout));
+    }
+
+    private WaitingShoppers at(GatewayScheduler gateway) {
+        return byPlace.computeIfAbsent(
+                gateway.place(), _ -> new WaitingShoppers(orchestrator, dispatcher, gateway, mustWait));
+    }
+
+    public void changed(Checkout checkout) {
+        if (checkout.order().threeDSecure() != null) {
+            of(checkout).changed(checkout);
+        }
+    }
+
+    public void shopperReturned(String id) {
+        ifWaiting(id, shoppers -> shoppers.shopperReturned(id));
+    }
+
+    private void ifWaiting(String id, Consumer<WaitingShoppers> action) {
+        Checkout idle = orchestrator.findIdle(id);
+        if (idle != null) {
+            action.accept(of(idle));
+        }
+    }
+
+    public int unreadCount() {
+        return byPlace.values().stream().mapToInt(WaitingShoppers::unreadCount).sum();
+    }
+
+    public int unansweredCount() {
+        return byPlace.values().stream()
+                .mapToInt(WaitingShoppers::unansweredCount)
+                .sum();
+    }
+
+    public void end() {
+        byPlace.values().forEach(WaitingShoppers::end);
+    }
+}

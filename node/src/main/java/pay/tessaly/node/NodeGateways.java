@@ -1,0 +1,126 @@
+package pay.tessaly.node;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.gateway.CallTimeouts;
+import pay.tessaly.engine.gateway.GatewayFlags;
+import pay.tessaly.engine.gateway.GatewayHealth;
+import pay.tessaly.engine.gateway.GatewayLinks;
+import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.gateway.GatewayScheduler;
+import pay.tessaly.engine.gateway.GatewaySettings;
+import pay.tessaly.engine.gateway.GatewayTime;
+import pay.tessaly.engine.gateway.GatewayWatch;
+import pay.tessaly.engine.gateway.Gateways;
+import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.engine.gateway.HttpSettlements;
+import pay.tessaly.engine.gateway.ProfileInForce;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.gateway.TermsInForce;
+import pay.tessaly.engine.metrics.NodeMeters;
+import pay.tessaly.engine.query.JournalCaptures;
+import pay.tessaly.engine.recovery.Standby;
+
+/** Puts together what one node needs for its gateways: for each a limit and a health, and for each reactor its clients. */
+final class NodeGateways {
+    private final GatewayLinks links;
+    private final Node node;
+    private final NodeMeters meters;
+    private final Executor feedSorter;
+    private final @Nullable GatewayWatch watch;
+    private final Map<Integer, Gateways> byReactor = new ConcurrentHashMap<>();
+    private final Map<Integer, List<Settlements>> feedsByReactor = new ConcurrentHashMap<>();
+    private final Map<Integer, GatewayCapacity> capacities = new ConcurrentHashMap<>();
+    private final Map<Integer, GatewayHealth> healths = new ConcurrentHashMap<>();
+
+    NodeGateways(ServerConfig config, GatewayLinks.Dialer dialer, Node node, NodeMeters meters, Executor feedSorter) {
+        this.node = node;
+        this.meters = meters;
+        this.feedSorter = feedSorter;
+        GatewayFlags flags = config.gateways();
+        links = new GatewayLinks(flags, config.seal(), dialer);
+        Reactor first = node.reactors().getFirst();
+        String self = config.node().self().name();
+        watch = config.node().clusterSettings() instanceof GatewaySettings settings
+                ? new GatewayWatch(
+                        settings,
+                        first,
+                        self,
+                        links,
+                        () -> on(first),
+                        new JournalCaptures(first, flags.urls().size()))
+                : null;
+        first.loop().execute(() -> ProfileInForce.share(first, self, flags.profile()));
+    }
+
+    /** Must come before the node's own start. */
+    void start() {
+        Reactor first = node.reactors().getFirst();
+        if (watch != null) {
+            watch.start();
+        }
+        new GatewayTime(
+                        first.loop(),
+                        node.clock(),
+                        links.forEach(first, place -> links.to(place, first)),
+                        links.flags().key())
+                .start();
+    }
+
+    GatewayLinks links() {
+        return links;
+    }
+
+    /** Made on first use, since keys hold the cluster's name, which a new node has yet to learn. */
+    Gateways on(Reactor reactor) {
+        return byReactor.computeIfAbsent(
+                reactor.index(),
+                _ -> new Gateways(
+                        () -> GatewayRoster.of(reactor.view().newest()),
+                        place -> scheduler(place, reactor.forLeaders()),
+                        meters.of(reactor)));
+    }
+
+    private GatewayScheduler scheduler(int place, Reactor reactor) {
+        var terms = new TermsInForce(reactor, place, links.flags());
+        var timeouts = new CallTimeouts(reactor.loop());
+        var references = new References(reactor.view().placement().clusterName());
+        return new GatewayScheduler(
+                reactor.loop(),
+                new HttpGateway(guarded(place, reactor), links.flags().key(), references, timeouts, terms::profile),
+                place,
+                capacities.computeIfAbsent(
+                        place, _ -> new GatewayCapacity(reactor.loop().nowMs())),
+                healths.computeIfAbsent(place, _ -> new GatewayHealth()),
+                timeouts,
+                terms::keyTtlMs,
+                meters.of(reactor));
+    }
+
+    private HttpGateway.Endpoint guarded(int place, Reactor reactor) {
+        HttpGateway.Endpoint fresh =
+                Standby.guard(reactor, new Guarded.Gateway(links.to(place, reactor), reactor.bulkhead()));
+        return watch == null ? fresh : watch.guard(place, reactor, fresh);
+    }
+
+    /** Feeds have clients of their own, so that a large page never holds up a payment's call. The list grows with the roster. */
+    List<Settlements> feedsOn(Reactor reactor) {
+        return feedsByReactor.computeIfAbsent(
+                reactor.index(),
+                _ -> links.forEach(
+                        reactor,
+                        place -> new HttpSettlements(
+                                guarded(place, reactor),
+                                links.flags().key(),
+                                reactor.loop()::schedule,
+                                feedSorter,
+                                reactor.loop())));
+    }
+}
