@@ -25,6 +25,7 @@ import pay.tessaly.cluster.io.Fatal;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.io.NettyLoop;
 import pay.tessaly.cluster.io.PeerNetwork;
+import pay.tessaly.cluster.io.ReactorIo;
 import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.cluster.io.Workers;
 import pay.tessaly.cluster.objects.ArchiveKey;
@@ -34,7 +35,6 @@ import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.metrics.Metric;
-import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Identity;
@@ -92,7 +92,7 @@ public final class NodeCommand implements Callable<Integer> {
         ReloadingSslContext accepting = peers == null ? null : peers.forAcceptingPeers();
         PeerNetwork.Tls peerTls =
                 peers == null || accepting == null ? null : new PeerNetwork.Tls(accepting, peers.forDiallingPeers());
-        EventLoopGroup group = EventLoops.create("reactor", options.loops);
+        EventLoopGroup group = ReactorIo.newLoops(options.loops);
         List<EventLoop> loops = new ArrayList<>();
         group.forEach(loop -> loops.add((EventLoop) loop));
         loops.forEach(loop -> loop.execute(Scheduling::wakePromptly));

@@ -357,6 +357,11 @@ public final class ClusterClock {
         }
 
         @Override
+        public void serveHttp(boolean thenHold) {
+            loop.serveHttp(thenHold);
+        }
+
+        @Override
         public RandomGenerator random() {
             return loop.random();
         }

@@ -23,6 +23,12 @@ public interface Loop extends Executor {
 
     RandomGenerator random();
 
+    /**
+     * Takes in what clients and the gateway have sent. With {@code thenHold}, whatever more they send waits for the next call.
+     * Other nodes' packets never wait. A loop without sockets does nothing.
+     */
+    default void serveHttp(boolean thenHold) {}
+
     default void every(long periodMs, Runnable task) {
         schedule(periodMs, () -> {
             task.run();

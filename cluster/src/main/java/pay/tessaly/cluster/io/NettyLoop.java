@@ -31,6 +31,11 @@ public final class NettyLoop implements Loop {
     }
 
     @Override
+    public void serveHttp(boolean thenHold) {
+        ReactorIo.serveHttp(thenHold);
+    }
+
+    @Override
     public long nowMs() {
         return System.nanoTime() / 1_000_000;
     }

@@ -172,7 +172,7 @@ public final class CardGateway implements Surroundings {
                 time.trace(
                         () -> "the gateway answers " + caller + ": " + response.status() + ' ' + response.bodyText());
                 exchanges.forEach(each -> each.answered(caller, request, response));
-                loop.execute(() -> then.accept(dated(request, response)));
+                Machine.deliverHttp(loop, () -> then.accept(dated(request, response)));
             });
         };
     }

@@ -331,9 +331,18 @@ public final class Machine {
         if (isUp()) {
             int reactor = time.random().nextInt(loops.size());
             Handler handler = requireNonNull(server).handler(reactor);
-            loops.get(reactor).execute(() -> handler.handle(request, respond));
+            deliverHttp(loops.get(reactor), () -> handler.handle(request, respond));
         } else {
             respond.accept(Response.NO_ANSWER);
+        }
+    }
+
+    /** Gives a machine's loop what has come on one of its HTTP connections. */
+    static void deliverHttp(Loop loop, Runnable arrival) {
+        if (loop instanceof SimulatedLoop simulated && simulated.holdsHttp) {
+            simulated.heldHttp.add(arrival);
+        } else {
+            loop.execute(arrival);
         }
     }
 
@@ -345,6 +354,8 @@ public final class Machine {
     private final class SimulatedLoop implements Loop {
         private final NodeProcess.Strand strand;
         private final long originMs;
+        private final List<Runnable> heldHttp = new ArrayList<>();
+        private boolean holdsHttp;
 
         SimulatedLoop(NodeProcess.Strand strand, long originMs) {
             this.strand = strand;
@@ -354,6 +365,13 @@ public final class Machine {
         @Override
         public void execute(Runnable task) {
             strand.execute(task);
+        }
+
+        @Override
+        public void serveHttp(boolean thenHold) {
+            holdsHttp = thenHold;
+            heldHttp.forEach(strand::execute);
+            heldHttp.clear();
         }
 
         @Override

@@ -1,0 +1,138 @@
+package pay.tessaly.cluster.io;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoOps;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Set;
+import java.util.WeakHashMap;
+
+/**
+ * A reactor's sockets, in two epoll sets: one of them all, and one of its peers' alone. While it waits on the second, what
+ * clients and the gateway send gathers in the kernel, and wakes nobody.
+ */
+public final class ReactorIo implements IoHandler {
+    private static final ThreadLocal<ReactorIo> OF_THREAD = new ThreadLocal<>();
+
+    /** Netty shows a handler no channel, but only its {@link Channel#unsafe}, as the handle. */
+    private static final Set<Object> OF_PEERS =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+    private final IoHandler all;
+    private final IoHandler peers;
+    private boolean holdsHttp;
+
+    private ReactorIo(ThreadAwareExecutor loop) {
+        all = EpollIoHandler.newFactory().newHandler(loop);
+        peers = EpollIoHandler.newFactory().newHandler(loop);
+    }
+
+    public static EventLoopGroup newLoops(int count) {
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("reactor"), ReactorIo::new);
+    }
+
+    /** From its next registration with a loop, the channel is never held. */
+    static <T extends Channel> T ofPeer(T channel) {
+        OF_PEERS.add(channel.unsafe());
+        return channel;
+    }
+
+    /** See {@link pay.tessaly.cluster.host.Loop#serveHttp}. It acts on the calling reactor. */
+    static void serveHttp(boolean thenHold) {
+        ReactorIo io = Objects.requireNonNull(OF_THREAD.get());
+        io.holdsHttp = thenHold;
+        io.all.run(new NoWait());
+    }
+
+    @Override
+    public void initialize() {
+        OF_THREAD.set(this);
+        all.initialize();
+        peers.initialize();
+    }
+
+    @Override
+    public int run(IoHandlerContext context) {
+        return (holdsHttp ? peers : all).run(context);
+    }
+
+    @Override
+    public IoRegistration register(IoHandle handle) throws Exception {
+        IoRegistration inAll = all.register(handle);
+        return OF_PEERS.contains(handle) ? new InBoth(inAll, peers.register(handle)) : inAll;
+    }
+
+    /** Only the set that is waited on makes a system call. */
+    @Override
+    public void wakeup() {
+        all.wakeup();
+        peers.wakeup();
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> type) {
+        return all.isCompatible(type);
+    }
+
+    @Override
+    public void prepareToDestroy() {
+        all.prepareToDestroy();
+    }
+
+    @Override
+    public void destroy() {
+        all.destroy();
+        peers.destroy();
+    }
+
+    private record InBoth(IoRegistration inAll, IoRegistration inPeers) implements IoRegistration {
+        @Override
+        @SuppressWarnings("TypeParameterUnusedInFormals")
+        public <T> T attachment() {
+            return inAll.attachment();
+        }
+
+        @Override
+        public long submit(IoOps ops) {
+            inPeers.submit(ops);
+            return inAll.submit(ops);
+        }
+
+        @Override
+        public boolean isValid() {
+            return inAll.isValid();
+        }
+
+        @Override
+        public boolean cancel() {
+            inPeers.cancel();
+            return inAll.cancel();
+        }
+    }
+
+    private record NoWait() implements IoHandlerContext {
+        @Override
+        public boolean canBlock() {
+            return false;
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+            return 0;
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return 0;
+        }
+    }
+}
