@@ -11,12 +11,22 @@ final class BodyBuffer {
     private int length;
 
     void append(ByteBuf piece) {
-        int added = piece.readableBytes();
+        int at = grow(piece.readableBytes());
+        piece.readBytes(bytes, at, length - at);
+    }
+
+    void append(byte[] source, int from, int to) {
+        int at = grow(to - from);
+        System.arraycopy(source, from, bytes, at, to - from);
+    }
+
+    /** Returns the length before. */
+    private int grow(int added) {
         if (length + added > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(length + added, length + length / 2));
         }
-        piece.readBytes(bytes, length, added);
         length += added;
+        return length - added;
     }
 
     int length() {

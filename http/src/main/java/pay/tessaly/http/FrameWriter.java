@@ -39,26 +39,20 @@ final class FrameWriter {
         output().writeBytes(CLIENT_PREFACE);
     }
 
-    void headers(int streamId, HeaderBlock block, boolean endStream) {
+    void headers(int streamId, HpackEncoder fields, boolean endStream) {
         ByteBuf output = output();
-        int frameStart = output.writerIndex();
+        byte type = Http2FrameTypes.HEADERS;
         int flags = endStream ? Http2Flags.END_STREAM : 0;
-        frameHeader(output, 0, Http2FrameTypes.HEADERS, flags | Http2Flags.END_HEADERS, streamId);
-        int blockStart = output.writerIndex();
-        block.writeTo(output);
-        int length = output.writerIndex() - blockStart;
-        if (length <= FRAME_BYTES_MAX) {
-            output.setMedium(frameStart, length);
-            return;
+        int offset = 0;
+        for (; fields.length() - offset > FRAME_BYTES_MAX; offset += FRAME_BYTES_MAX) {
+            frameHeader(output, FRAME_BYTES_MAX, type, flags, streamId)
+                    .writeBytes(fields.block(), offset, FRAME_BYTES_MAX);
+            type = Http2FrameTypes.CONTINUATION;
+            flags = 0;
         }
-        byte[] encoded = ByteBufUtil.getBytes(output, blockStart, length);
-        output.writerIndex(frameStart);
-        for (int offset = 0; offset < length; offset += FRAME_BYTES_MAX) {
-            int piece = Math.min(FRAME_BYTES_MAX, length - offset);
-            byte type = offset == 0 ? Http2FrameTypes.HEADERS : Http2FrameTypes.CONTINUATION;
-            int pieceFlags = (offset == 0 ? flags : 0) | (offset + piece == length ? Http2Flags.END_HEADERS : 0);
-            frameHeader(output, piece, type, pieceFlags, streamId).writeBytes(encoded, offset, piece);
-        }
+        frameHeader(output, fields.length() - offset, type, flags | Http2Flags.END_HEADERS, streamId)
+                .writeBytes(fields.block(), offset, fields.length() - offset);
+        fields.startNextBlock();
     }
 
     void data(int streamId, byte[] body, int offset, int length) {

@@ -8,10 +8,14 @@ final class HeaderSize {
 
     private HeaderSize() {}
 
+    static int of(CharSequence name, CharSequence value) {
+        return name.length() + value.length() + FIELD_OVERHEAD_BYTES;
+    }
+
     static int of(Iterable<Map.Entry<CharSequence, CharSequence>> fields) {
         int bytes = 0;
         for (var field : fields) {
-            bytes += field.getKey().length() + field.getValue().length() + FIELD_OVERHEAD_BYTES;
+            bytes += of(field.getKey(), field.getValue());
         }
         return bytes;
     }

@@ -1,13 +1,8 @@
 package pay.tessaly.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -91,8 +86,8 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     }
 
     @Override
-    public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) throws Http2Exception {
-        super.onSettingsRead(context, settings);
+    public void onSettings(Http2Settings settings) {
+        super.onSettings(settings);
         if (settings.maxConcurrentStreams() != null) {
             streamsMax = (int) Math.min(STREAMS_MAX, settings.maxConcurrentStreams());
         } else if (opening) {
@@ -102,15 +97,19 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     }
 
     @Override
-    void onHeaders(int streamId, Http2Headers headers, boolean endStream) throws Http2Exception {
+    public void onHeaders(int streamId, Http2Head headers, boolean endStream) {
         Call call = streams.get(streamId);
         if (call == null) {
             return;
         }
+        if (headers.status == Http2Head.NOT_A_NUMBER) {
+            onStreamError(streamId, Http2Error.PROTOCOL_ERROR);
+            return;
+        }
         // Informational answers come before the real one, and trailers after it.
         if (call.status < 200) {
-            call.status = parseStatus(streamId, headers);
-            call.headers = new Http2HeadersView(headers);
+            call.status = headers.status;
+            call.headers = headers;
             if (call.status >= 200 && call.status != 204 && call.status != 304 && !call.isHead) {
                 call.expectBody(headers);
             }
@@ -120,21 +119,13 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         }
     }
 
-    private static int parseStatus(int streamId, Http2Headers headers) throws Http2Exception {
-        try {
-            return headers.status() instanceof AsciiString status ? status.parseInt() : 0;
-        } catch (NumberFormatException e) {
-            throw Http2Exception.streamError(streamId, Http2Error.PROTOCOL_ERROR, e, "The status is not a number");
-        }
-    }
-
     @Override
-    void onData(Call call, ByteBuf data, boolean endStream) {
-        if (call.status < 200 || call.incoming().length() + data.readableBytes() > RESPONSE_BYTES_MAX) {
+    void onBody(Call call, byte[] bytes, int from, int to, boolean endStream) {
+        if (call.status < 200 || call.incoming().length() + to - from > RESPONSE_BYTES_MAX) {
             cancel(call);
             return;
         }
-        call.incoming().append(data);
+        call.incoming().append(bytes, from, to);
         if (endStream) {
             complete(call);
         }
@@ -168,7 +159,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     }
 
     @Override
-    public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+    public void onReset(int streamId, long errorCode) {
         Call call = streams.get(streamId);
         if (call != null) {
             fail(call, errorCode == Http2Error.REFUSED_STREAM.code() ? Response.NOT_SENT : Response.NO_ANSWER);
@@ -176,7 +167,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     }
 
     @Override
-    public void onGoAwayRead(ChannelHandlerContext context, int lastStreamId, long errorCode, ByteBuf debugData) {
+    public void onGoAway(int lastStreamId) {
         failAbove(lastStreamId, Response.NOT_SENT);
     }
 

@@ -1,18 +1,11 @@
 package pay.tessaly.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +24,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         String target;
         /** Dropped, with the target, once the request is whole or refused, since its answer may be held for long. */
         @Nullable
-        Http2Headers headers;
+        Http2Head headers;
 
         long bufferedBytes;
         boolean whole;
@@ -40,10 +33,10 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         @Nullable
         Runnable hurry;
 
-        Exchange(int id, Http2Headers headers) {
+        Exchange(int id, Http2Head headers) {
             this.id = id;
-            this.bodiless = HttpMethod.HEAD.asciiName().contentEquals(headers.method());
-            this.target = Objects.toString(headers.path(), "");
+            this.bodiless = headers.method.equals("HEAD");
+            this.target = headers.path;
             this.headers = headers;
             expectBody(headers);
         }
@@ -93,7 +86,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     }
 
     @Override
-    void onHeaders(int streamId, Http2Headers headers, boolean endStream) throws Http2Exception {
+    public void onHeaders(int streamId, Http2Head headers, boolean endStream) throws Http2Exception {
         if (streamId % 2 == 0) {
             throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "A client's stream ids are odd");
         }
@@ -112,13 +105,12 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         var exchange = new Exchange(streamId, headers);
         streams.put(streamId, exchange);
         unfinishedRequests++;
-        int headerBytes = HeaderSize.of(headers);
-        exchange.hold(ServerLimits.REQUEST_OVERHEAD_BYTES + headerBytes);
-        if (headerBytes > ServerLimits.HEADER_BYTES_MAX) {
+        exchange.hold(ServerLimits.REQUEST_OVERHEAD_BYTES + headers.size);
+        if (headers.size > ServerLimits.HEADER_BYTES_MAX) {
             exchange.accept(Refusals.HEADERS_TOO_LARGE);
-        } else if (headers.method() == null || headers.scheme() == null || exchange.target.isEmpty()) {
+        } else if (headers.method.isEmpty() || headers.scheme.isEmpty() || exchange.target.isEmpty()) {
             exchange.accept(Refusals.MALFORMED);
-        } else if (!endStream && headers.contains(HttpHeaderNames.EXPECT, HttpHeaderValues.CONTINUE, true)) {
+        } else if (!endStream && "100-continue".equalsIgnoreCase(headers.get("expect"))) {
             headerBlock.accept(":status", "100");
             writer.headers(streamId, headerBlock, false);
         }
@@ -129,14 +121,14 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
 
     /** The rest of a refused body is read and dropped, because some clients lose the answer if the stream is reset. */
     @Override
-    void onData(Exchange exchange, ByteBuf data, boolean endStream) {
+    void onBody(Exchange exchange, byte[] bytes, int from, int to, boolean endStream) {
         if (exchange.headers != null) {
             int limit = connection.bodyLimit(exchange.target);
-            if (exchange.incoming().length() + data.readableBytes() > limit) {
+            if (exchange.incoming().length() + to - from > limit) {
                 exchange.accept(Refusals.bodyTooLarge(limit));
             } else {
-                exchange.hold(data.readableBytes());
-                exchange.incoming().append(data);
+                exchange.hold(to - from);
+                exchange.incoming().append(bytes, from, to);
             }
         }
         if (endStream) {
@@ -150,7 +142,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         }
         exchange.whole = true;
         unfinishedRequests--;
-        Http2Headers headers = exchange.headers;
+        Http2Head headers = exchange.headers;
         if (headers == null) {
             if (exchange.unsentBytes() == 0) {
                 end(exchange);
@@ -163,8 +155,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
         if (!isWhole) {
             exchange.accept(Refusals.MALFORMED);
         } else {
-            var request =
-                    new Request(headers.method().toString(), exchange.target, new Http2HeadersView(headers), body);
+            var request = new Request(headers.method, exchange.target, headers, body);
             exchange.target = "";
             connection.dispatch(request, exchange);
         }
@@ -178,7 +169,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     }
 
     @Override
-    public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+    public void onReset(int streamId, long errorCode) {
         endIfOpen(streamId);
     }
 
@@ -196,9 +187,9 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     }
 
     @Override
-    public void onPingRead(ChannelHandlerContext context, long payload) {
+    public void onPing(long payload) {
         connection.markActive();
-        super.onPingRead(context, payload);
+        super.onPing(payload);
     }
 
     private void end(Exchange exchange) {
@@ -226,7 +217,7 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
     }
 
     @Override
-    public void onPingAckRead(ChannelHandlerContext context, long payload) {
+    public void onPingAcknowledged() {
         takeNoMore();
     }
 

@@ -5,13 +5,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameAdapter;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -20,20 +16,18 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What both ends of an HTTP/2 connection do alike: settings, pings and flow control. Netty parses and checks the
- * frames. Messages are whole, so a stream needs no state machine, and resets are cheap enough to need no rate limit.
+ * What both ends of an HTTP/2 connection do alike: settings, pings and flow control. Messages are whole, so a
+ * stream needs no state machine, and resets are cheap enough to need no rate limit.
  */
-abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
+abstract class Http2Session<S extends Http2Stream> implements FrameReader.Listener {
     static final int STREAMS_MAX = 1000;
 
     /** Larger than any body. Memory is bounded by counting the bytes held, not by flow control. */
     private static final int RECEIVE_WINDOW_BYTES = 1 << 30;
-    /** Above the server's limit, so that a request somewhat over it gets an answer and not a closed connection. */
-    private static final int DECODED_HEADER_BYTES_MAX = 4 * ServerLimits.HEADER_BYTES_MAX;
 
     final Channel channel;
     final FrameWriter writer;
-    final HeaderBlock headerBlock;
+    final HpackEncoder headerBlock;
     final IntObjectMap<S> streams = new IntObjectHashMap<>();
     /** Streams whose bodies wait for a window or for the socket, oldest first. */
     final Set<S> blocked = new LinkedHashSet<>();
@@ -46,14 +40,12 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
     private boolean mayUnblock;
 
     Http2Session(Channel channel, boolean usesHuffman) {
-        headerBlock = new HeaderBlock(usesHuffman);
+        headerBlock = new HpackEncoder(usesHuffman);
         this.channel = channel;
         this.writer = new FrameWriter(channel);
     }
 
-    abstract void onHeaders(int streamId, Http2Headers headers, boolean endStream) throws Http2Exception;
-
-    abstract void onData(S stream, ByteBuf data, boolean endStream);
+    abstract void onBody(S stream, byte[] bytes, int from, int to, boolean endStream);
 
     /** The stream has been reset for breaking the protocol. The connection goes on. */
     abstract void onMalformed(int streamId);
@@ -117,46 +109,29 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
     }
 
     @Override
-    public final void onHeadersRead(
-            ChannelHandlerContext context, int streamId, Http2Headers headers, int padding, boolean endStream)
-            throws Http2Exception {
-        onHeaders(streamId, headers, endStream);
-    }
-
-    @Override
-    public final void onHeadersRead(
-            ChannelHandlerContext context,
-            int streamId,
-            Http2Headers headers,
-            int dependency,
-            short weight,
-            boolean exclusive,
-            int padding,
-            boolean endStream)
-            throws Http2Exception {
-        onHeaders(streamId, headers, endStream);
-    }
-
-    @Override
-    public final int onDataRead(
-            ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endStream) {
-        int bytes = data.readableBytes() + padding;
-        receivedBytes += bytes;
+    public final void onData(int streamId, byte[] bytes, int from, int to, int frameBytes, boolean endStream) {
+        receivedBytes += frameBytes;
         if (receivedBytes >= RECEIVE_WINDOW_BYTES / 2) {
             writer.growConnectionWindow(receivedBytes);
             receivedBytes = 0;
         }
         S stream = streams.get(streamId);
         if (stream != null) {
-            onData(stream, data, endStream);
+            onBody(stream, bytes, from, to, endStream);
         }
-        return bytes;
     }
 
     @Override
-    public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) throws Http2Exception {
+    public final void onStreamError(int streamId, Http2Error error) {
+        writer.reset(streamId, error);
+        onMalformed(streamId);
+    }
+
+    @Override
+    public void onSettings(Http2Settings settings) {
         if (settings.headerTableSize() != null) {
-            headerBlock.resizeTable(Math.min(settings.headerTableSize(), Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE));
+            headerBlock.resizeTable(
+                    (int) Math.min(settings.headerTableSize(), Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE));
         }
         if (settings.initialWindowSize() != null) {
             peerInitialWindow = settings.initialWindowSize();
@@ -166,7 +141,7 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
     }
 
     @Override
-    public final void onWindowUpdateRead(ChannelHandlerContext context, int streamId, int bytes) {
+    public final void onWindowUpdate(int streamId, int bytes) {
         S stream = streams.get(streamId);
         if (streamId == 0) {
             sendWindow += bytes;
@@ -177,30 +152,32 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
     }
 
     @Override
-    public void onPingRead(ChannelHandlerContext context, long payload) {
+    public void onPing(long payload) {
         writer.ping(true, payload);
     }
 
     @Override
-    public final void onPushPromiseRead(
-            ChannelHandlerContext context, int streamId, int promisedId, Http2Headers headers, int padding)
-            throws Http2Exception {
-        throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "Push is not allowed");
-    }
+    public void onPingAcknowledged() {}
+
+    @Override
+    public void onGoAway(int lastStreamId) {}
 
     private final class Reader extends ByteToMessageDecoder {
-        private final DefaultHttp2FrameReader frames =
-                new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, DECODED_HEADER_BYTES_MAX));
+        private final FrameReader frames = new FrameReader(Http2Session.this);
+        /** After any exception, so that no frame is handled twice, or after one that was refused. */
+        private boolean failed;
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
-            try {
-                frames.readFrame(context, input, Http2Session.this);
-            } catch (Http2Exception.StreamException e) {
-                writer.reset(e.streamId(), e.error());
-                onMalformed(e.streamId());
-            } catch (Http2Exception e) {
+            if (failed) {
                 input.skipBytes(input.readableBytes());
+                return;
+            }
+            try {
+                failed = true;
+                frames.read(input);
+                failed = false;
+            } catch (Http2Exception e) {
                 writer.goAway(lastPeerStreamId, e.error());
                 writer.flush();
                 exceptionCaught(context, e);
@@ -230,11 +207,6 @@ abstract class Http2Session<S extends Http2Stream> extends Http2FrameAdapter {
             if (event instanceof ChannelInputShutdownEvent) {
                 onInputClosed();
             }
-        }
-
-        @Override
-        protected void handlerRemoved0(ChannelHandlerContext context) {
-            frames.close();
         }
 
         @Override

@@ -1,13 +1,9 @@
 package pay.tessaly.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http2.Http2Headers;
 import org.jspecify.annotations.Nullable;
 
 /** What both ends keep for a stream: the body coming in, and the body going out under flow control. */
 class Http2Stream {
-    private static final long UNDECLARED = Long.MIN_VALUE;
-
     /** Set when the stream opens. */
     int id;
 
@@ -16,7 +12,7 @@ class Http2Stream {
     /** Window updates less bytes sent. Adding the peer's initial window, which may change, gives the stream's. */
     long windowChange;
     /** The incoming body's {@code content-length}. */
-    private long declaredBytes = UNDECLARED;
+    private long declaredBytes = Http2Head.NO_LENGTH;
 
     private @Nullable BodyBuffer incoming;
 
@@ -28,15 +24,14 @@ class Http2Stream {
         return incoming;
     }
 
-    final void expectBody(Http2Headers headers) {
-        if (headers.contains(HttpHeaderNames.CONTENT_LENGTH)) {
-            declaredBytes = headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1);
-        }
+    final void expectBody(Http2Head head) {
+        declaredBytes = head.contentLength;
     }
 
     /** A stream can end in order before its body does, and the message is then malformed: RFC 9113, 8.1.1. */
     final boolean hasDeclaredLength() {
-        return declaredBytes == UNDECLARED || declaredBytes == incoming().length();
+        return declaredBytes == Http2Head.NO_LENGTH
+                || declaredBytes == incoming().length();
     }
 
     final byte[] takeIncoming() {

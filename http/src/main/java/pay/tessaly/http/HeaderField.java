@@ -1,0 +1,26 @@
+package pay.tessaly.http;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** An entry of HPACK's tables. One that HTTP/2 forbids takes its place there too, or the two ends' tables would differ. */
+record HeaderField(HeaderName name, String value, boolean hasValidValue) {
+    /** RFC 7541, appendix A. Its indexes start at 1. */
+    static final List<HeaderField> STATIC_TABLE = Arrays.stream("""
+            :authority; :method=GET; :method=POST; :path=/; :path=/index.html; :scheme=http; :scheme=https;
+            :status=200; :status=204; :status=206; :status=304; :status=400; :status=404; :status=500;
+            accept-charset; accept-encoding=gzip, deflate; accept-language; accept-ranges; accept;
+            access-control-allow-origin; age; allow; authorization; cache-control; content-disposition;
+            content-encoding; content-language; content-length; content-location; content-range; content-type;
+            cookie; date; etag; expect; expires; from; host; if-match; if-modified-since; if-none-match; if-range;
+            if-unmodified-since; last-modified; link; location; max-forwards; proxy-authenticate;
+            proxy-authorization; range; referer; refresh; retry-after; server; set-cookie;
+            strict-transport-security; transfer-encoding; user-agent; vary; via; www-authenticate""".split(";\\s"))
+            .map(entry -> (entry + '=').split("=", -1))
+            .map(parts -> new HeaderField(HeaderName.of(parts[0].intern()), parts[1].intern(), true))
+            .toList();
+
+    int size() {
+        return HeaderSize.of(name.text(), value);
+    }
+}
