@@ -70,6 +70,20 @@ public final class Encoder {
         return seen < 0x80 ? this : bytes(value.getBytes(UTF_8));
     }
 
+    /** Like {@link #text(String)}, for a parser's buffer. */
+    public Encoder text(char[] chars, int offset, int length) {
+        int start = size;
+        number(length).reserve(length);
+        byte[] into = buffer;
+        int at = size;
+        int seen = 0;
+        for (int i = 0; i < length; i++) {
+            into[at + i] = (byte) chars[offset + i];
+            seen |= chars[offset + i];
+        }
+        return seen < 0x80 ? cutTo(at + length) : cutTo(start).text(new String(chars, offset, length));
+    }
+
     public Encoder bytes(byte[] value) {
         return number(value.length).raw(value, 0, value.length);
     }

@@ -1,7 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toMap;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -64,19 +63,22 @@ final class FeedReader {
     private static final long IDENTIFY_MS = 5000;
 
     /** Consecutive rows, by the id of the shard that they concern, and the net of them all. */
-    private record Chunk(long lastSeq, Map<Integer, byte[]> byShard, Sums net) {}
+    private record Sorted(long lastSeq, Map<Integer, Encoder> byShard, Sums net) {}
+
+    /** The same, once their page has them. */
+    private record Chunk(long lastSeq, RowBlocks.Kept rows, List<RowBlocks.Part> parts, Sums net) {}
 
     /** The rows from a multiple of the page size on. The feed's last page fills up over several reads. */
     private static final class Page {
         /** Those of the feed that it was asked of, which may have been forgotten when its answer comes. */
         final FeedEnds ends;
 
+        final RowBlocks.Kept rows;
         final long fullSeq;
         final List<Chunk> chunks = new ArrayList<>();
         long lastSeq;
         long dueMs = Long.MIN_VALUE;
         long usedMs;
-        long bytes;
         long newRows;
         boolean needsProbe;
 
@@ -86,7 +88,8 @@ final class FeedReader {
         /** If its last read reached the feed's end, a time at which the feed is known to have had no more. */
         long endMs = Matching.NEVER;
 
-        Page(long number, FeedEnds ends) {
+        Page(long number, FeedEnds ends, RowBlocks.Kept rows) {
+            this.rows = rows;
             this.ends = ends;
             lastSeq = number * PAGE_ROWS;
             fullSeq = lastSeq + PAGE_ROWS;
@@ -103,6 +106,7 @@ final class FeedReader {
     private final Reactor reactor;
     private final Settlements settlements;
     private final Executor sorter;
+    private final RowBlocks blocks = new RowBlocks();
     private final Long2ObjectLinkedOpenHashMap<Page> pages = new Long2ObjectLinkedOpenHashMap<>();
 
     /** The earliest go first, so that shards that are behind join the others, and one reading serves them all. */
@@ -141,7 +145,7 @@ final class FeedReader {
         long[] reached = {afterSeq};
         Page page = visit(afterSeq, nowMs, rows::hasRoom, chunk -> {
             if (rows.hasRoom()) {
-                rows.add(chunk.byShard);
+                rows.add(chunk.rows.copyFor(shards, chunk.parts));
                 reached[0] = chunk.lastSeq;
             }
         });
@@ -250,12 +254,12 @@ final class FeedReader {
     private Page page(long number) {
         Page page = pages.getAndMoveToLast(number);
         if (page == null) {
-            page = new Page(number, ends);
+            page = new Page(number, ends, blocks.start());
             pages.put(number, page);
         }
         page.usedMs = reactor.loop().nowMs();
         while (pages.size() > MAX_PAGES || pages.get(pages.firstLongKey()).usedMs < page.usedMs - UNUSED_PAGE_MS) {
-            pages.removeFirst();
+            pages.removeFirst().rows.release();
         }
         return page;
     }
@@ -281,7 +285,7 @@ final class FeedReader {
             boolean isFinished = take(rows, afterSeq, page.fullSeq, parsed);
             BareFailures bare = new BareFailures(parsed, new References(placement.clusterName()));
             Consumer<Placement> sorting = owners -> {
-                Chunk chunk = sort(parsed, bare, afterSeq, owners);
+                Sorted chunk = sort(parsed, bare, afterSeq, owners);
                 reactor.loop().execute(() -> add(chunk, page, askedMs, isFinished));
             };
             if (bare.isEmpty()) {
@@ -331,7 +335,7 @@ final class FeedReader {
         }
     }
 
-    private static Chunk sort(List<Settlements.Row> rows, BareFailures bare, long afterSeq, Placement placement) {
+    private static Sorted sort(List<Settlements.Row> rows, BareFailures bare, long afterSeq, Placement placement) {
         References references = new References(placement.clusterName());
         Map<Integer, Encoder> byShard = new HashMap<>();
         Encoder scratch = new Encoder();
@@ -374,16 +378,11 @@ final class FeedReader {
             }
             lastSeq = row.seq();
         }
-        return new Chunk(
-                lastSeq,
-                byShard.entrySet().stream()
-                        .collect(
-                                toMap(Map.Entry::getKey, each -> each.getValue().toBytes())),
-                net);
+        return new Sorted(lastSeq, byShard, net);
     }
 
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
-    private void add(Chunk chunk, Page page, long askedMs, boolean isFinished) {
+    private void add(Sorted chunk, Page page, long askedMs, boolean isFinished) {
         pagesInFlight--;
         if (chunk.lastSeq == page.fullSeq) {
             pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
@@ -392,13 +391,11 @@ final class FeedReader {
         }
         if (chunk.lastSeq > page.lastSeq) {
 
-            page.chunks.add(chunk);
-            page.bytes += chunk.byShard.values().stream()
-                    .mapToLong(rows -> rows.length)
-                    .sum();
-            long bytes = pages.values().stream().mapToLong(each -> each.bytes).sum();
-            while (bytes > MAX_BYTES) {
-                bytes -= pages.removeFirst().bytes;
+            List<RowBlocks.Part> parts = new ArrayList<>();
+            chunk.byShard.forEach((shard, rows) -> parts.add(page.rows.add(shard, rows)));
+            page.chunks.add(new Chunk(chunk.lastSeq, page.rows, parts, chunk.net));
+            while (pages.values().stream().mapToLong(each -> each.rows.bytes()).sum() > MAX_BYTES) {
+                pages.removeFirst().rows.release();
             }
         }
         page.newRows = chunk.lastSeq - page.lastSeq;

@@ -161,18 +161,20 @@ final class WaitingRows {
             long nowMs,
             long historyEnd) {
         boolean isApart = keys.tellGatewaysApart();
-        PackedRows rows = new PackedRows(packed);
-        rows.forEach(entry -> {
+        PackedRows rows = new PackedRows(packed).only(entry -> {
             long place = place(cursor.gateway, entry.seq());
             if (entry.seq() <= cursor.takenSeq && !inherited.remove(place)) {
-                return;
+                return false;
             }
             long key = keyOf(entry, cursor.gateway, isApart);
             if (matches.test(key)) {
                 matched.accept(entry.row());
-            } else if (placeByFingerprint.putIfAbsent(key, place) != NONE || entry.isLateFact()) {
+                return false;
+            }
+            if (placeByFingerprint.putIfAbsent(key, place) != NONE || entry.isLateFact()) {
                 straggle(keys.placed(entry.unpack(), cursor.gateway), key, place, cursor.completeMs, nowMs);
             }
+            return true;
         });
         keep(new Batch(cursor.gateway, isApart, rows, cursor.completeMs, nowMs, historyEnd));
     }

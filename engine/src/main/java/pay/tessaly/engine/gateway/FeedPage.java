@@ -1,18 +1,21 @@
 package pay.tessaly.engine.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import de.siegmar.fastcsv.reader.StringArrayHandler;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayInputStream;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import pay.tessaly.base.Encoder;
 
 /**
  * One answer of the feed as CSV. It only parses: which of its records are the gateway's rows is for {@link FeedRead} to find out.
@@ -21,7 +24,7 @@ import java.util.TreeSet;
  * @param records those that follow the header, for as long as they are valid CSV and their seqs count up from the one that was asked for
  * @param isWhole whether nothing follows them
  */
-public record FeedPage(int columns, List<String[]> records, boolean isWhole) {
+public record FeedPage(int columns, List<Cells> records, boolean isWhole) {
     static final List<String> COLUMNS = List.of("seq", "id", "type", "reference", "parent", "currency", "amount");
 
     private static final int FIRST_TEXT = COLUMNS.indexOf("reference");
@@ -33,69 +36,83 @@ public record FeedPage(int columns, List<String[]> records, boolean isWhole) {
     private static final char NO_QUOTE = Character.MIN_LOW_SURROGATE;
 
     public static FeedPage parse(byte[] csv, long afterSeq) {
+        Encoder cells = new Encoder(csv.length + Long.BYTES);
+        IntArrayList ends = new IntArrayList();
         int columns = 0;
-        List<String[]> records = new ArrayList<>();
+        boolean isWhole = true;
         try {
-            Iterator<String[]> reader = open(csv, '"');
-            String[] header = reader.hasNext() ? reader.next() : new String[0];
+            Iterator<Cells> reader = open(csv, '"', cells);
+            String[] header = reader.hasNext() ? reader.next().texts() : new String[0];
             if (!COLUMNS.equals(Arrays.asList(Arrays.copyOf(header, COLUMNS.size())))) {
                 return NO_FEED;
             }
             columns = header.length;
-            while (reader.hasNext()) {
-                String[] record = reader.next();
-                if (!hasSeq(record, afterSeq + records.size() + 1)) {
-                    return new FeedPage(columns, records, false);
+            do {
+                ends.add(cells.size());
+                if (!reader.hasNext()) {
+                    break;
                 }
-                records.add(record);
-            }
-            return new FeedPage(columns, records, true);
+                isWhole = reader.next().hasSeq(afterSeq + ends.size());
+            } while (isWhole);
         } catch (CsvParseException _) {
-            return new FeedPage(columns, records, false);
+            isWhole = false;
         }
+        return columns == 0 ? NO_FEED : new FeedPage(columns, between(ends, cells.array()), isWhole);
+    }
+
+    private static List<Cells> between(IntArrayList ends, byte[] cells) {
+        return new AbstractList<>() {
+            @Override
+            public Cells get(int index) {
+                return new Cells(cells, ends.getInt(index), ends.getInt(index + 1));
+            }
+
+            @Override
+            public int size() {
+                return ends.size() - 1;
+            }
+        };
     }
 
     /**
      * The cells of an answer that is known to hold one row, since only one was asked for. So a line break that isn't quoted is
      * in a cell, where it becomes a space. If its quotes make no sense, they are left out.
      */
-    static String[] parseOneRow(byte[] csv, long seq) {
-        String[] cells = joinLines(csv, '"');
-        return hasSeq(cells, seq)
+    static Cells parseOneRow(byte[] csv, long seq) {
+        Cells cells = Cells.of(joinLines(csv, '"'));
+        return cells.hasSeq(seq)
                 ? cells
-                : Arrays.stream(joinLines(csv, NO_QUOTE))
+                : Cells.of(joinLines(csv, NO_QUOTE).stream()
                         .map(cell -> cell.replace("\"", ""))
-                        .toArray(String[]::new);
+                        .toList());
     }
 
     /** It gives no cell if they aren't valid CSV. */
-    private static String[] joinLines(byte[] csv, char quote) {
+    private static List<String> joinLines(byte[] csv, char quote) {
         List<String> cells = new ArrayList<>();
         try {
-            Iterator<String[]> reader = open(csv, quote);
+            Iterator<Cells> reader = open(csv, quote, new Encoder());
             reader.next();
-            reader.forEachRemaining(line -> {
+            reader.forEachRemaining(record -> {
+                String[] line = record.texts();
                 if (!cells.isEmpty()) {
                     line[0] = cells.removeLast() + ' ' + line[0];
                 }
                 cells.addAll(Arrays.asList(line));
             });
-            return cells.toArray(String[]::new);
+            return cells;
         } catch (CsvParseException _) {
-            return new String[0];
+            return List.of();
         }
     }
 
-    private static Iterator<String[]> open(byte[] csv, char quote) {
+    private static Iterator<Cells> open(byte[] csv, char quote, Encoder cells) {
         return CsvReader.builder()
                 .detectBomHeader(true)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .quoteCharacter(quote)
-                .build(
-                        StringArrayHandler.of(limits -> limits.maxFields(Integer.MAX_VALUE)),
-                        new ByteArrayInputStream(csv),
-                        UTF_8)
+                .build(new CellWriter(cells), new ByteArrayInputStream(csv), UTF_8)
                 .iterator();
     }
 
@@ -103,8 +120,12 @@ public record FeedPage(int columns, List<String[]> records, boolean isWhole) {
      * The seqs that more than one line of an answer starts with as a row would, whether or not within quotes. A text can stand in for a row
      * only if a quote hides the row's own line, so each false record is among these.
      */
-    static SortedSet<Long> contestedSeqs(byte[] csv, long afterSeq) {
+    SortedSet<Long> contestedSeqs(byte[] csv, long afterSeq) {
         SortedSet<Long> contested = new TreeSet<>();
+        if (isWhole && new String(csv, ISO_8859_1).indexOf('"') < 0) {
+            // Each line is a record.
+            return contested;
+        }
         long lastSeq = afterSeq;
         for (int at = 0; at < csv.length; at++) {
             if (isLineBreak(csv[at])) {
@@ -140,14 +161,6 @@ public record FeedPage(int columns, List<String[]> records, boolean isWhole) {
 
     static boolean isLineBreak(byte value) {
         return value == '\n' || value == '\r';
-    }
-
-    static boolean hasSeq(String[] record, long seq) {
-        try {
-            return record.length > 0 && Long.parseLong(record[0]) == seq;
-        } catch (NumberFormatException _) {
-            return false;
-        }
     }
 
     boolean hasHeader() {

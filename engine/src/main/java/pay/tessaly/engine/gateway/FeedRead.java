@@ -1,7 +1,6 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -40,9 +39,11 @@ final class FeedRead {
         boolean hasServedMoreThan(int rows);
     }
 
+    /** @param csv kept only if one row was asked for */
     record Answer(byte[] csv, FeedPage page, SortedSet<Long> contestedSeqs) {
-        static Answer parse(byte[] csv, long afterSeq) {
-            return new Answer(csv, FeedPage.parse(csv, afterSeq), FeedPage.contestedSeqs(csv, afterSeq));
+        static Answer parse(byte[] csv, long afterSeq, int limit) {
+            FeedPage page = FeedPage.parse(csv, afterSeq);
+            return new Answer(limit == 1 ? csv : new byte[0], page, page.contestedSeqs(csv, afterSeq));
         }
 
         /** An answer without one may have broken off in its last cell. */
@@ -56,7 +57,7 @@ final class FeedRead {
     private final int limit;
     private final Consumer<Iterator<Row>> then;
     private final Consumer<String> failed;
-    private final List<String[]> sure = new ArrayList<>();
+    private final List<Cells> sure = new ArrayList<>();
     private int columns;
     private int requests;
 
@@ -108,7 +109,7 @@ final class FeedRead {
     }
 
     /** The page ends before the first doubted record that the gateway doesn't give alone too. */
-    private void settleDoubts(List<String[]> records, Iterator<Integer> doubted, boolean isEnd) {
+    private void settleDoubts(List<Cells> records, Iterator<Integer> doubted, boolean isEnd) {
         if (!doubted.hasNext()) {
             takeVouched(records, 1, isEnd);
             return;
@@ -119,7 +120,7 @@ final class FeedRead {
             return;
         }
         readAlone(nextSeq() + index, row -> {
-            if (Arrays.equals(row.cells, records.get(index))) {
+            if (records.get(index).isSameAs(row.cells)) {
                 settleDoubts(records, doubted, isEnd);
             } else {
                 pageRows = 1;
@@ -129,13 +130,13 @@ final class FeedRead {
     }
 
     /** Takes the records up to the last that the gateway gives alone too. After each that it doesn't, it steps back twice as far. */
-    private void takeVouched(List<String[]> records, int step, boolean isEnd) {
+    private void takeVouched(List<Cells> records, int step, boolean isEnd) {
         if (records.isEmpty()) {
             goOn(isEnd);
             return;
         }
         readAlone(nextSeq() + records.size() - 1, row -> {
-            if (Arrays.equals(row.cells, records.getLast())) {
+            if (records.getLast().isSameAs(row.cells)) {
                 sure.addAll(records);
                 goOn(isEnd);
             } else {
@@ -154,16 +155,16 @@ final class FeedRead {
     }
 
     /** @param cells null if the feed has no such row */
-    private record Alone(String @Nullable [] cells, boolean isValid, boolean mayBeCut) {}
+    private record Alone(@Nullable Cells cells, boolean isValid, boolean mayBeCut) {}
 
     private void takeAlone(Alone row) {
-        String[] cells = row.cells;
+        Cells cells = row.cells;
         if (cells == null) {
             handOver(null);
             return;
         }
         Runnable take = () -> {
-            if (FeedPage.hasSeq(cells, nextSeq())) {
+            if (cells.hasSeq(nextSeq())) {
                 sure.add(cells);
                 pageRows = row.isValid ? 2 : 1;
                 readOn();
@@ -176,7 +177,7 @@ final class FeedRead {
             return;
         }
         readAlone(nextSeq(), again -> {
-            if (Arrays.equals(again.cells, cells)) {
+            if (cells.isSameAs(again.cells)) {
                 take.run();
             } else {
                 interrupt("row " + nextSeq() + " is cut short, or differs from one read to the next");
@@ -186,7 +187,7 @@ final class FeedRead {
 
     private void readAlone(long seq, Consumer<Alone> taker) {
         fetch(seq, 1, answer -> {
-            List<String[]> records = answer.page.records();
+            List<Cells> records = answer.page.records();
             Supplier<Alone> asOneRow =
                     () -> new Alone(FeedPage.parseOneRow(answer.csv, seq), false, !answer.endsWithLineBreak());
             if (records.size() > 1) {
@@ -194,7 +195,7 @@ final class FeedRead {
                 // there.
                 fetch(seq + 1, 1, next -> {
                     boolean isThere = !next.page.records().isEmpty()
-                            && Arrays.equals(next.page.records().getFirst(), records.get(1));
+                            && next.page.records().getFirst().isSameAs(records.get(1));
                     taker.accept(isThere ? new Alone(records.getFirst(), true, false) : asOneRow.get());
                 });
             } else if (answer.page.isWhole()) {
@@ -252,7 +253,7 @@ final class FeedRead {
                 if (!hasNext()) {
                     throw new NoSuchElementException();
                 }
-                String[] cells = sure.get(taken++);
+                Cells cells = sure.get(taken++);
                 return FeedRows.row(afterSeq + taken, cells, columns);
             }
         });

@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Movement;
 
@@ -20,16 +21,21 @@ public final class FeedRows {
     private FeedRows() {}
 
     /** @param columns how many cells the header has */
-    static Settlements.Row row(long seq, String[] cells, int columns) {
-        if (cells.length != columns) {
-            return misfit(seq, cells, columns);
+    static Settlements.Row row(long seq, Cells cells, int columns) {
+        if (cells.count() != columns) {
+            return misfit(seq, cells.texts(), columns);
         }
-        Movement movement = movement(cells[1], cells[2], cells[CURRENCY], cells[CURRENCY + 1], cells[4]);
+        Decoder in = cells.read().skipText();
+        String id = in.text();
+        String type = in.text();
+        String reference = in.text();
+        String parent = in.text();
+        Movement movement = movement(id, type, in.text(), in.text(), parent);
         boolean isOfForeignType = movement.type().isUnknown()
-                && isId(cells[1])
-                && !cells[2].isEmpty()
-                && Movement.Type.named(cells[2].strip().toLowerCase(Locale.ROOT)) == null;
-        return new Settlements.Row(seq, movement, cut(cells[3], MAX_REFERENCE_CHARS), isOfForeignType);
+                && isId(id)
+                && !type.isEmpty()
+                && Movement.Type.named(type.strip().toLowerCase(Locale.ROOT)) == null;
+        return new Settlements.Row(seq, movement, cut(reference, MAX_REFERENCE_CHARS), isOfForeignType);
     }
 
     /** It books nothing. What it seems to say is kept for the operator who will judge it. */
@@ -87,7 +93,7 @@ public final class FeedRows {
         return isCurrency(currency) && amount >= -max && amount <= max;
     }
 
-    private static long wholeNumber(String text) {
+    static long wholeNumber(String text) {
         try {
             return Long.parseLong(text);
         } catch (NumberFormatException _) {

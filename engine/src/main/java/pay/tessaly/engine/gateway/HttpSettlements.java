@@ -110,7 +110,7 @@ public final class HttpSettlements implements Settlements {
                 Executor here = Runnable::run;
                 boolean isLarge = csv.length > LARGE_PAGE_BYTES;
                 (isLarge ? parser : here).execute(() -> {
-                    FeedRead.Answer answer = FeedRead.Answer.parse(csv, afterSeq);
+                    FeedRead.Answer answer = FeedRead.Answer.parse(csv, afterSeq, limit);
                     (isLarge ? reactor : here).execute(() -> then.accept(answer));
                 });
             };

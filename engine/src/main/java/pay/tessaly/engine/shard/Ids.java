@@ -7,13 +7,24 @@ public final class Ids {
 
     private static final int MAX_ID_CHARS = 64;
 
+    /** A table, since a processor can't foresee whether a random id's next character is a letter or a digit. */
+    private static final boolean[] IS_ALLOWED = new boolean[Byte.MAX_VALUE + 1];
+
+    static {
+        for (char each = 0; each < IS_ALLOWED.length; each++) {
+            IS_ALLOWED[each] = Character.isLetterOrDigit(each) || "_.-".indexOf(each) >= 0;
+        }
+    }
+
     private Ids() {}
 
     public static boolean isValid(String text) {
-        boolean valid = !text.isEmpty() && text.length() <= MAX_ID_CHARS;
-        for (int i = 0; valid && i < text.length(); i++) {
-            char c = text.charAt(i);
-            valid = (c < 128 && Character.isLetterOrDigit(c)) || (i > 0 && (c == '_' || c == '.' || c == '-'));
+        if (text.isEmpty() || text.length() > MAX_ID_CHARS || !Character.isLetterOrDigit(text.charAt(0))) {
+            return false;
+        }
+        boolean valid = true;
+        for (int i = 0; i < text.length(); i++) {
+            valid &= IS_ALLOWED[Math.min(text.charAt(i), Byte.MAX_VALUE)];
         }
         return valid;
     }
