@@ -16,13 +16,23 @@ public final class Assessment {
         return status.path("lag_ms").asLong(Long.MAX_VALUE) <= maxLagMs
                 && status.path("feeds")
                         .valueStream()
+                        .filter(feed -> !isClosed(feed))
                         .allMatch(feed -> feed.path("balances_up_to").asLong(Long.MAX_VALUE)
                                 >= feed.path("position").asLong());
     }
 
+    /** A retired gateway's provider may have closed the account. */
+    private static boolean isClosed(JsonNode feed) {
+        return feed.has("problem") && feed.path("retired").asBoolean(false);
+    }
+
+    private static boolean hasUnreadable(JsonNode feeds) {
+        return feeds.valueStream().anyMatch(feed -> feed.has("problem") && !isClosed(feed));
+    }
+
     /** For a reader who doesn't wait for the present. */
     static ObjectNode addTo(ObjectNode status) {
-        return addTo(status, isCurrent(status, MAX_LAG_MS) && status.findValue("problem") == null);
+        return addTo(status, isCurrent(status, MAX_LAG_MS) && !hasUnreadable(status.path("feeds")));
     }
 
     /** Sets {@code reconciled}, and the {@code objections} that stand against it. */
@@ -49,7 +59,7 @@ public final class Assessment {
             objections.addObject().put("cause", "open_breaks");
         }
         if (!isCurrent) {
-            objections.addObject().put("cause", feeds.findValue("problem") == null ? "behind" : "feed_unreadable");
+            objections.addObject().put("cause", hasUnreadable(feeds) ? "feed_unreadable" : "behind");
         }
         return status.put("reconciled", objections.isEmpty()).set("objections", objections);
     }

@@ -1,5 +1,7 @@
 package pay.tessaly.api.reconcile;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +17,7 @@ import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.backoffice.reconcile.ShardStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.ProfileInForce;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
@@ -64,10 +67,15 @@ public final class StatusRoute {
             Exchange exchange, List<ShardStatus> shards, Map<String, Totals> accounts, boolean atRest) {
         Map<Integer, Position> positions = new TreeMap<>();
         Runnable respond = () -> {
+            GatewayRoster roster = GatewayRoster.of(exchange.placement());
             var status = (ObjectNode)
-                    Json.MAPPER.readTree(Json.object(json -> show(shards, accounts, atRest, positions, json)));
+                    Json.MAPPER.readTree(Json.object(json -> show(shards, accounts, atRest, positions, roster, json)));
             GatewayProfile clusters = new ProfileInForce(exchange.reactor(), null).get();
-            status.put("covers_late_failures", clusters.has(GatewayProfile.Feature.FAILURE_ROWS));
+            status.put(
+                    "covers_late_failures",
+                    roster.all().stream()
+                            .allMatch(gateway -> requireNonNullElse(gateway.profile(), clusters)
+                                    .has(GatewayProfile.Feature.FAILURE_ROWS)));
             exchange.respond(new Response(200, Headers.JSON, Json.MAPPER.writeValueAsBytes(Assessment.addTo(status))));
         };
         List<Shard> readers = exchange.placement().shards(ShardKinds.LEDGER).stream()
@@ -105,6 +113,7 @@ public final class StatusRoute {
             Map<String, Totals> accounts,
             boolean atRest,
             Map<Integer, Position> positions,
+            GatewayRoster roster,
             JsonGenerator json) {
         Sums gateway = new Sums();
         Sums ledger = new Sums();
@@ -150,6 +159,10 @@ public final class StatusRoute {
         Json.objects(json, "feeds", IntStream.range(0, gateways).boxed().toList(), index -> {
             List<ShardStatus.Feed> seen =
                     shards.stream().map(shard -> shard.feeds().get(index)).toList();
+            json.writeStringProperty("gateway", roster.nameAt(index));
+            if (roster.isRetired(index)) {
+                json.writeBooleanProperty("retired", true);
+            }
             json.writeNumberProperty(
                     "position",
                     seen.stream().mapToLong(ShardStatus.Feed::position).min().orElseThrow());

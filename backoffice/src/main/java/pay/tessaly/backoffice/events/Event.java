@@ -97,8 +97,12 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
         if (kind != Stored.LATE_FACT) {
             return view;
         }
-        String oldKey = LateFact.read(new Decoder(value)).plainKey();
-        if (!GatewaySettings.hasSeveral(clusterSettings)) {
+        LateFact fact = LateFact.read(new Decoder(value));
+        String oldKey = fact.plainKey();
+        int place = fact.booked().owner().isEmpty()
+                ? LateFact.gatewayIn(key)
+                : fact.booked().place(1);
+        if (!GatewaySettings.hasSeveral(clusterSettings) && place == 0) {
             return new View(view.type, oldKey, view.atMs, view.data);
         }
         boolean mayBeKnown = clusterSettings.containsKey(Placement.NAME_SETTING) && !oldKey.equals(key);

@@ -7,7 +7,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.gateway.GatewaySettings;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
@@ -30,7 +30,7 @@ public final class OtherHoldings {
 
     /** Whether a payout has a choice of gateways. */
     static boolean matter(Placement placement) {
-        return GatewaySettings.hasSeveral(placement.settings())
+        return GatewayRoster.of(placement).count() > 1
                 && placement.featureLevel().atLeast(FeatureLevel.V0_5);
     }
 
@@ -44,7 +44,7 @@ public final class OtherHoldings {
         List<Shard> others = placement.shards(ShardKinds.LEDGER).stream()
                 .filter(shard -> shard.id() != payingShard)
                 .toList();
-        var reading = new OtherHoldings(GatewaySettings.count(placement.settings()), others.size(), then);
+        var reading = new OtherHoldings(GatewayRoster.of(placement).count(), others.size(), then);
         if (others.isEmpty()) {
             then.accept(reading.sum);
             return;

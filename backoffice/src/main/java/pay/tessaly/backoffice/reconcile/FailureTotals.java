@@ -3,9 +3,10 @@ package pay.tessaly.backoffice.reconcile;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
@@ -23,7 +24,8 @@ final class FailureTotals {
     private static final int FACTS_PER_TURN = 200;
 
     private final Reconciliation state;
-    private final List<Sums> byGateway;
+    private final int founded;
+    private final Map<Integer, Sums> byGateway = new HashMap<>();
 
     /** The counted breaks whose rows name no checkout or seller. */
     private final List<Break> ownerless = new ArrayList<>();
@@ -32,9 +34,9 @@ final class FailureTotals {
     private int counted;
     private int countedBreaks;
 
-    FailureTotals(Reconciliation state, int gateways) {
+    FailureTotals(Reconciliation state, int founded) {
         this.state = state;
-        byGateway = Stream.generate(Sums::new).limit(gateways).toList();
+        this.founded = founded;
     }
 
     /** Returns whether more are left. */
@@ -49,8 +51,7 @@ final class FailureTotals {
             Booked booked = fact.booked();
             if (booked.movement().type().isFailure()
                     && state.breaks().openedAheadOf(booked.movement(), booked.owner()) == 0) {
-                byGateway
-                        .get(booked.place(byGateway.size()))
+                of(booked.place(founded))
                         .add(booked.movement().currency(), booked.movement().net());
             }
         }
@@ -85,9 +86,8 @@ final class FailureTotals {
     }
 
     private Optional<Sums> sumsOf(Break found) {
-        return MatchKeys.gatewayOf(found.difference(), byGateway.size()).stream()
-                .filter(gateway -> gateway < byGateway.size())
-                .mapToObj(byGateway::get)
+        return MatchKeys.gatewayOf(found.difference(), founded).stream()
+                .mapToObj(this::of)
                 .findFirst();
     }
 
@@ -101,6 +101,6 @@ final class FailureTotals {
     }
 
     Sums of(int gateway) {
-        return byGateway.get(gateway);
+        return byGateway.computeIfAbsent(gateway, _ -> new Sums());
     }
 }

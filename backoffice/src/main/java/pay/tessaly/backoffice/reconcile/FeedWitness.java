@@ -42,12 +42,17 @@ final class FeedWitness implements ShardFeed.Reader {
 
     @Override
     public long readToEndMs(int place) {
-        return matching.cursors().get(place).completeMs;
+        return cursorAt(place).completeMs;
+    }
+
+    private FeedCursor cursorAt(int place) {
+        matching.follow(place + 1);
+        return matching.cursors().get(place);
     }
 
     @Override
     public void lastRows(int place, Consumer<List<Settlements.Row>> then) {
-        long lastSeq = matching.cursors().get(place).takenSeq;
+        long lastSeq = cursorAt(place).takenSeq;
         if (lastSeq > 0) {
             feeds.get(place)
                     .peek(

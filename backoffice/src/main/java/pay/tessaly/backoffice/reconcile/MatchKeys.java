@@ -15,8 +15,10 @@ import pay.tessaly.money.saga.OperationRef;
 /**
  * What a row and a record are matched by. Gateways share nothing, so two may have operations that agree in their ids and
  * all else. From V0_4 the gateway's number is therefore added to the fingerprint.
+ *
+ * @param founded how many gateways an owner's hash chooses among
  */
-record MatchKeys(References references, int gateways, Books books) {
+record MatchKeys(References references, int founded, Books books) {
     /** A fee's or bank transfer's reference, which is otherwise empty, starts with this if its gateway isn't the first. */
     private static final String GATEWAY = "gateway ";
 
@@ -28,7 +30,12 @@ record MatchKeys(References references, int gateways, Books books) {
     }
 
     boolean tellGatewaysApart() {
-        return gateways > 1 && books.level().atLeast(FeatureLevel.V0_4);
+        return tellApart(0);
+    }
+
+    /** Whether this gateway's rows need more than their fingerprints. */
+    boolean tellApart(int gateway) {
+        return (founded > 1 || gateway > 0) && books.level().atLeast(FeatureLevel.V0_4);
     }
 
     /** The row as it waits, with all that shows its gateway. One whose reference needn't tell has that as its parent, which its break keeps. */
@@ -41,15 +48,15 @@ record MatchKeys(References references, int gateways, Books books) {
         return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, nameOf(gateway)) : row;
     }
 
-    /** From V0_5 a payout may be at any gateway, so only the feed that its row came from tells. */
+    /** From V0_5 a payment may be at any gateway, so only the feed that its row came from tells. */
     Settlements.Row withGateway(Settlements.Row row, int gateway) {
-        OperationRef ref =
-                gateways > 1 && books.level().atLeast(FeatureLevel.V0_5) ? references.parse(row.reference()) : null;
-        return ref != null
-                        && ref.kind() == OperationRef.Kind.PAYOUT
-                        && GatewayNumber.BY_HASH.place(ref.owner(), gateways) != gateway
-                ? row.with(row.movement(), GatewayNumber.at(gateway, gateways))
-                : row;
+        OperationRef ref = tellApart(gateway) && books.level().atLeast(FeatureLevel.V0_5)
+                ? references.parse(row.reference())
+                : null;
+        boolean isUsual = ref == null
+                ? gateway == 0 || !books.level().atLeast(FeatureLevel.V0_5)
+                : GatewayNumber.BY_HASH.place(ref.owner(), founded) == gateway;
+        return isUsual ? row : row.with(row.movement(), GatewayNumber.of(gateway + 1));
     }
 
     static Movement placed(Movement row, int gateway) {
@@ -61,11 +68,14 @@ record MatchKeys(References references, int gateways, Books books) {
     }
 
     /** That of a break's row. With several, it is unknown for one that release 0.3 read, and that has no owner. */
-    static OptionalInt gatewayOf(Difference row, int gateways) {
+    static OptionalInt gatewayOf(Difference row, int founded) {
         OptionalInt named = gatewayNamed(row.either().parent());
-        return named.isPresent() || (gateways > 1 && row.owner().isEmpty())
+        return named.isPresent()
+                        || (founded > 1
+                                && row.owner().isEmpty()
+                                && !row.gateway().isRecorded())
                 ? named
-                : OptionalInt.of(row.gateway().place(row.owner(), gateways));
+                : OptionalInt.of(row.gateway().place(row.owner(), founded));
     }
 
     /** The gateway whose name {@link #placed} has put there. */
@@ -77,14 +87,14 @@ record MatchKeys(References references, int gateways, Books books) {
 
     /** @param row one that is {@link #placed} */
     int gatewayOf(Settlements.Row row) {
-        if (!tellGatewaysApart()) {
+        if (!books.level().atLeast(FeatureLevel.V0_4)) {
             return 0;
         }
         if (row.movement().type().isStandalone()) {
             return gatewayNamed(row.reference()).orElse(0);
         }
-        OperationRef ref = references.parse(row.reference());
-        return ref == null ? 0 : row.gateway().place(ref.owner(), gateways);
+        OperationRef ref = founded > 1 || row.gateway().isRecorded() ? references.parse(row.reference()) : null;
+        return ref == null ? 0 : row.gateway().place(ref.owner(), founded);
     }
 
     long of(Settlements.Row row) {
@@ -94,9 +104,9 @@ record MatchKeys(References references, int gateways, Books books) {
     /** @param recordKey that of the history's record which lists it */
     long of(Booked booked, String recordKey) {
         long fingerprint = booked.movement().fingerprint();
-        if (!tellGatewaysApart()) {
+        if (!books.level().atLeast(FeatureLevel.V0_4)) {
             return fingerprint;
         }
-        return fingerprint + (booked.owner().isEmpty() ? LateFact.gatewayIn(recordKey) : booked.place(gateways));
+        return fingerprint + (booked.owner().isEmpty() ? LateFact.gatewayIn(recordKey) : booked.place(founded));
     }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -83,7 +82,7 @@ final class Matching {
     private final References references;
     private final Proposals proposals;
     private final OtherShards others;
-    private final List<FeedCursor> cursors;
+    private final List<FeedCursor> cursors = new ArrayList<>();
     private final MatchKeys keys;
     private final WaitingRows rows;
     private final WaitingRecords records;
@@ -116,7 +115,7 @@ final class Matching {
             ShardHistory history,
             Reconciliation state,
             References references,
-            int gateways,
+            int founded,
             Consumer<ReconcileCommand> propose,
             OtherShards others,
             long nowMs) {
@@ -125,14 +124,21 @@ final class Matching {
         this.references = references;
         proposals = new Proposals(state, propose);
         this.others = others;
-        keys = new MatchKeys(references, gateways, books);
+        keys = new MatchKeys(references, founded, books);
         rows = new WaitingRows(keys);
         records = new WaitingRecords(history, keys);
         ticker = new RowTicker(new TickedRows(history), proposals);
-        cursors = IntStream.range(0, gateways).mapToObj(FeedCursor::new).toList();
+        follow(founded);
         Decoder progress = state.progress();
         if (progress.remaining() > 0) {
             load(progress, nowMs);
+        }
+    }
+
+    /** From now on it reads the feeds of this many gateways at least. */
+    void follow(int gateways) {
+        while (cursors.size() < gateways) {
+            cursors.add(new FeedCursor(cursors.size()));
         }
     }
 
@@ -242,7 +248,13 @@ final class Matching {
         long readUpToMs = records.isFull() ? completeMs : rowsJudgedMs;
         for (Booked own : records.takeMadeBy(readUpToMs - FEED_GRACE_MS, MAX_FINDINGS - found.size())) {
             found.add(new Difference(
-                    Difference.Cause.MISSING_AT_GATEWAY, null, own.movement(), "", own.checkout(), own.seller()));
+                    Difference.Cause.MISSING_AT_GATEWAY,
+                    null,
+                    own.movement(),
+                    "",
+                    own.checkout(),
+                    own.seller(),
+                    own.gateway()));
         }
         ageRows(nowMs);
         isDeadlocked = canTick() && records.isFull() && heldByScan > WaitingRows.MAX_ROWS / 2;
@@ -548,7 +560,9 @@ final class Matching {
     private void load(Decoder in, long nowMs) {
         records.load(in);
         rows.load(in, nowMs);
-        for (FeedCursor cursor : cursors.subList(0, Math.min(in.count(), cursors.size()))) {
+        int saved = in.count();
+        follow(saved);
+        for (FeedCursor cursor : cursors.subList(0, saved)) {
             cursor.feed = in.text();
             cursor.takenSeq = in.number();
             cursor.fetchedSeq = rows.resumeAfter(cursor.gateway, cursor.takenSeq);

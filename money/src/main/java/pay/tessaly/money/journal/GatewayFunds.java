@@ -25,7 +25,7 @@ public final class GatewayFunds implements Encodable {
     private final ShardHistory history;
     private final Map<String, long[]> byCurrency = new TreeMap<>();
 
-    /** It is 0 until counting begins. From then on each entry counts as it is posted. */
+    /** How many an owner's hash chooses among. It is 0 until counting begins. From then on each entry counts as it is posted. */
     private int gateways;
 
     /** The entries between these two positions were posted before that, and have yet to be counted. */
@@ -99,7 +99,7 @@ public final class GatewayFunds implements Encodable {
 
     GatewayChoice choice(SellerAccounts seller, long amount, Holdings elsewhere) {
         Entry sale = latestSale(seller);
-        int home = sale == null ? -1 : placeOf(sale, elsewhere.gateways()).orElse(-1);
+        int home = sale == null ? -1 : placeOf(sale, Math.max(1, gateways)).orElse(-1);
         return new GatewayChoice(in(seller.currency()), elsewhere, home, amount);
     }
 
