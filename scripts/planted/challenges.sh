@@ -9,4 +9,4 @@ plant no-last-read waiting-crowd leader/CheckoutExpiry 'shoppers.of(idle).lookLa
 plant shopper-time-counts waiting-crowd checkout/Checkout '!order.manualCapture() || captureAsked' false
 plant shopper-never-asked waiting-crowd leader/CheckoutExpiry 'shoppers.of(idle).lookAt(idle.key());' ''
 plant waiting-call-inherited challenges checkout/CheckoutSteps '!step.isOpen() || challenge != null' '!step.isOpen()'
-plant restored-pass-voided restored-challenges checkout/Restoration 'return !checkout.isFinal() &&' 'return !checkout.awaitsShopper() && !checkout.isFinal() &&'
+plant restored-pass-voided restored-challenges checkout/Restoration 'return !checkout.isFinal()' 'return !checkout.awaitsShopper() && !checkout.isFinal()'

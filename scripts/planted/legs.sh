@@ -4,7 +4,7 @@
 # Per-leg capture.
 plant void-before-leg legs checkout/PerLeg 'anyMatch(leg -> leg.state.isUndecided())' 'anyMatch(leg -> leg.state == State.WAITING)'
 plant second-parcel-is-a-repeat legs checkout/PerLeg 'id.equals(known.captureId(leg))' true
-plant rest-not-voided legs checkout/PerLeg 'soldAmount() < checkout.order().total()' 'count(State.CANCELED) > 0'
+plant rest-not-voided legs checkout/PerLeg 'steps.uncaptured() > 0' 'count(State.CANCELED) > 0'
 plant leg-terms-replaced legs checkout/PerLeg 'terms.equals(known.terms(leg))' 'known.terms(leg) != null'
 plant leg-shown-unposted legs api/LegView 'case CAPTURING, POSTING ->' 'case CAPTURING ->' 'case CAPTURED ->' 'case POSTING, CAPTURED ->'
 plant leg-and-whole legs checkout/Orchestrator 'action != CheckoutCommand.Action.EXPIRE' false

@@ -11,7 +11,7 @@ plant reference-per-attempt restore gateway/References 'isRetriedWhenDeclined(re
 plant no-search-first lost-history payments/ResentPayments 'RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE' true
 plant give-up-while-searching resend leader/CheckoutLeader 'calls::isLookingUp' '_ -> false'
 plant send-open-transfer promotion recovery/HeldCalls '.placement()).hasResumed();' '.placement()) != RecoveryStage.STANDBY;'
-plant replay-unshown promotion payments/ResentPayments 'if (!stage.hasResumed())' 'if (false)'
+plant replay-unshown promotion payments/ResentPayments 'return hasResumed(exchange)' 'return true'
 plant lose-late-fact lost-history backup/LostPayments 'new ReconcileCommand.TakeBack(row, parent)' 'new ReconcileCommand.BookRow(row)'
 plant fail-while-held-up early-resend payments/ResentPayments 'RecoveryStage.isOutwaited(exchange.placement())' true
 plant reuse-lost-id early-resend payments/ResentPayments '.filter(hasTerms)' ''

@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 plant declined-still-refunded support checkout/Refunds 'refund.step().isDeclined()' false
-plant full-refund-leaves-some support checkout/Refunds 'part.leg, left, note' 'part.leg, (left + 1) / 2, note'
+plant full-refund-leaves-some support checkout/Refunds 'part.leg, left, Allocation' 'part.leg, (left + 1) / 2, Allocation'
 plant old-record-found support search/Search '&& isLatest(item)' ''
 plant index-lag-hidden support search/Search 'step < CATCH_UP_STEPS' false 'indexer.behindBytes() == 0' true
 plant old-refunds-unshown support-upgrade saga/Sagas 'item.position() < oldEnd' false

@@ -10,6 +10,7 @@ import { readHolds } from "./holds.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
 import { leftOf, refundableOf } from "./refunded.js";
+import { nameOf, shareFields, sharesIn } from "./shares.js";
 import { followed } from "./toasts.js";
 
 /** Whether to offer a call that needs this scope. The node checks it again. @param {string} scope */
@@ -59,26 +60,29 @@ export function refund({ id, legs, currency }, refunds) {
     "seller",
     legs
       .filter((leg) => leg.status === "captured")
-      .map((leg) => [leg.seller, `${money(leftOf(leg), currency)} left · ${leg.seller}`]),
+      .map((leg) => [nameOf(leg), `${money(leftOf(leg), currency)} left · ${nameOf(leg)}`]),
   );
   /** @param {Field} field */
   const amountIn = (field) => minorUnits(field("amount"), currency);
   ask(
     {
       title: `Refund checkout ${id}`,
-      lead: "The fee and the tax go back in proportion. A refund can't be undone.",
-      fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), reasonField()],
+      lead: "The fee and the tax go back in proportion, unless you give them. A refund can't be undone.",
+      fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), ...shareFields(), reasonField()],
       effect: (field) => ({
         sum: spelledOut(amountIn(field), currency),
-        text: `goes back to the shopper, from the leg of ${field("seller")}.`,
+        text: `goes back to the shopper, from the leg of ${field("seller")}.${sharesIn(field, currency).text}`,
         verb: `Refund ${money(amountIn(field), currency)}`,
       }),
     },
     async (field) => {
       const [seller, amount] = [field("seller"), amountIn(field)];
       const left = async () =>
-        leftOf(/** @type {Leg} */ ((await readCheckout(id)).legs.find((leg) => leg.seller === seller)));
-      const sent = await once.send({ seller, amount, refund_reason: field("reason") }, WAIT);
+        leftOf(/** @type {Leg} */ ((await readCheckout(id)).legs.find((leg) => nameOf(leg) === seller)));
+      const sent = await once.send(
+        { seller, amount, ...sharesIn(field, currency).amounts, refund_reason: field("reason") },
+        WAIT,
+      );
       return outcome(`Refund of ${money(amount, currency)} for ${id}`, once, sent, (failed) => whyUnpaid(failed, left));
     },
   );
@@ -227,8 +231,8 @@ export function startRun() {
     async (field, isOpen) => {
       const [currency, minimum] = [field("currency").toUpperCase(), field("minimum")];
       const terms = { currency, minimum: minorUnits(minimum, currency, 0) };
-      /** @type {{due: Tally, held: Tally}} */
-      const { due, held } = await get(
+      /** @type {{due: Tally, held: Tally, pay_in: Amount}} */
+      const { due, held, pay_in } = await get(
         url`/v1/payout-run-preview?currency=${currency}&minimum=${String(terms.minimum)}`,
       );
       const isAllHeld = (await readHolds()).length > 0;
@@ -254,6 +258,12 @@ export function startRun() {
           fields: [
             once.element,
             isAllHeld && notice("warn", "All payouts are held", "The run waits, and pays once that hold is released."),
+            Number(pay_in) > 0 &&
+              notice(
+                "warn",
+                `${money(pay_in, currency)} must be paid in first`,
+                "The gateway holds less than the sellers are due, as it does after coupons and gift cards.",
+              ),
             held.count > 0 &&
               notice(
                 "warn",

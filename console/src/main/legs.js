@@ -10,6 +10,7 @@ import { ask, input } from "./dialog.js";
 import { h } from "./dom.js";
 import { money } from "./format.js";
 import { button } from "./parts.js";
+import { nameOf } from "./shares.js";
 import { followed } from "./toasts.js";
 
 const ALONE = "The other legs must then be captured or canceled one by one.";
@@ -17,7 +18,7 @@ const ALONE = "The other legs must then be captured or canceled one by one.";
 /** @type {(subject: string, answer: Checkout, seller: string, wanted: "captured" | "canceled") => Promise<string>} */
 function outcome(subject, answer, seller, wanted) {
   /** @param {Checkout} checkout */
-  const legIn = ({ legs }) => /** @type {Leg} */ (legs.find((leg) => leg.seller === seller));
+  const legIn = ({ legs }) => /** @type {Leg} */ (legs.find((leg) => nameOf(leg) === seller));
   /** @param {Checkout} checkout */
   const isOpen = (checkout) => !checkout.finished_at && ["pending", "capturing"].includes(legIn(checkout).status);
   return followed(answer, {
@@ -35,7 +36,8 @@ function outcome(subject, answer, seller, wanted) {
 }
 
 /** @type {(checkout: Checkout, leg: Leg) => void} */
-function capture({ id, currency }, { seller, amount }) {
+function capture({ id, currency }, leg) {
+  const [seller, amount] = [nameOf(leg), leg.amount];
   const title = `Capture the leg of ${seller}`;
   /** @param {Field} field */
   const amountIn = (field) => minorUnits(field("amount"), currency);
@@ -58,7 +60,8 @@ function capture({ id, currency }, { seller, amount }) {
 }
 
 /** @type {(checkout: Checkout, leg: Leg) => void} */
-function cancel({ id, currency }, { seller, amount }) {
+function cancel({ id, currency }, leg) {
+  const [seller, amount] = [nameOf(leg), leg.amount];
   const title = `Cancel the leg of ${seller}`;
   ask(
     {

@@ -1,6 +1,7 @@
 // What the shopper was charged for each leg of a checkout, and what has gone back.
 
 /** @import { Checkout, Leg, Refund, Timeline } from "./types.js" */
+import { nameOf } from "./shares.js";
 
 /** @param {Leg} leg */
 export const isDropped = (leg) => ["canceled", "declined", "reversed", "failed_later"].includes(leg.status);
@@ -9,7 +10,7 @@ export const isDropped = (leg) => ["canceled", "declined", "reversed", "failed_l
 export function withLateFailures(checkout) {
   const failed = checkout.operations.filter((each) => each.kind === "capture" && each.failed_late);
   const legs = checkout.legs.map((leg) =>
-    failed.some(({ seller }) => seller === leg.seller) ? { ...leg, status: "failed_later" } : leg,
+    failed.some((each) => nameOf(each) === nameOf(leg)) ? { ...leg, status: "failed_later" } : leg,
   );
   return { ...checkout, legs };
 }
@@ -30,5 +31,5 @@ export const refundableOf = ({ legs }) =>
 /** The leg's refunds that the gateway has yet to pay. @type {(leg: Leg, refunds: Refund[]) => number} */
 export const waitingOf = (leg, refunds) =>
   refunds
-    .filter((refund) => refund.seller === leg.seller && refund.status === "pending")
+    .filter((refund) => nameOf(refund) === nameOf(leg) && refund.status === "pending")
     .reduce((sum, refund) => sum + refund.amount, 0);

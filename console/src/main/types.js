@@ -37,8 +37,10 @@
  * @property {{entries: number, lag_ms: number}} outbox
  */
 
-/** @typedef {{seller: string, amount: number, fee: number, tax: number, status: string, capture?: {amount: number, fee: number, tax: number}, payable_at?: string, payable_on_release?: boolean, refunded?: number, charged_back?: number, decline_code?: string}} Leg */
-/** @typedef {Transfer & {seller: string, decline_code?: string, failed_late?: boolean, refund_reason?: string, key?: string, metadata?: Record<string, string>}} Refund */
+/** @typedef {{seller?: string, platform?: string}} Party */
+/** @typedef {{funding?: {source: string, amount: number}[], card_amount?: number}} Funded */
+/** @typedef {Party & Funded & {amount: number, fee: number, tax: number, status: string, capture?: Funded & {amount: number, fee: number, tax: number}, payable_at?: string, payable_on_release?: boolean, refunded?: number, charged_back?: number, decline_code?: string}} Leg */
+/** @typedef {Transfer & Party & Funded & {platform_share?: number, decline_code?: string, failed_late?: boolean, refund_reason?: string, key?: string, metadata?: Record<string, string>}} Refund */
 
 /**
  * @typedef {object} Checkout
@@ -70,6 +72,7 @@
  * @typedef {object} Operation
  * @property {"authorization" | "capture" | "void" | "reversal"} kind
  * @property {string} [seller]
+ * @property {string} [platform]
  * @property {number} amount
  * @property {number} attempt
  * @property {string} reference
@@ -88,7 +91,8 @@
  * @property {string} kind
  * @property {string} currency
  * @property {string} posted_at
- * @property {string} seller
+ * @property {string} [seller]
+ * @property {string} [platform]
  * @property {string} [checkout]
  * @property {string} [refund]
  * @property {string} [payout]
@@ -134,6 +138,7 @@
  * @property {string} gateway_operation
  * @property {string} [checkout]
  * @property {string} [seller]
+ * @property {string} [platform]
  * @property {{currency: string, amount: Amount}} [gateway]
  * @property {{currency: string, amount: Amount}} [ledger]
  * @property {string} found_at
@@ -145,7 +150,7 @@
  * @property {{currency: string, amount: number}[]} surplus
  */
 
-/** @typedef {{type: string, gateway_operation: string, parent?: string, checkout?: string, seller?: string, refund?: string, payout?: string, currency: string, amount: number, booked_at: string}} LateFact */
+/** @typedef {Party & {id: string, type: string, gateway_operation: string, parent?: string, checkout?: string, refund?: string, payout?: string, currency: string, amount: number, booked_at: string}} LateFact */
 
 /** @typedef {{name: string, address: string, zone: string, roles: string[], cores: number, state: string, alive: boolean, impaired: boolean, failing_checks: {check: string, detail: string}[]}} Member */
 /** @typedef {{id: number, kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */

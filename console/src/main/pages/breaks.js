@@ -7,7 +7,8 @@ import { call, url } from "../api.js";
 import { ask, choice, input } from "../dialog.js";
 import { h } from "../dom.js";
 import { money, time, words } from "../format.js";
-import { badge, button, checkoutLink, code, empty, facts, quiet, sellerLink, table } from "../parts.js";
+import { badge, button, checkoutLink, code, empty, facts, quiet, table } from "../parts.js";
+import { nameOf, partyLink } from "../shares.js";
 
 /** @type {[string, string][]} */
 const DIRECTIONS = [
@@ -118,7 +119,7 @@ export const breakTable = (breaks) =>
         "Concerns",
         (each) => [
           each.checkout && h("div", {}, checkoutLink(each.checkout)),
-          each.seller && h("div", {}, sellerLink(each.seller, (each.ledger ?? each.gateway)?.currency)),
+          nameOf(each) && h("div", {}, partyLink(each, (each.ledger ?? each.gateway)?.currency)),
           trace(each),
         ],
         "wide",

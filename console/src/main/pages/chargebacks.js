@@ -1,10 +1,14 @@
 // What the gateway did by itself, long after a payment.
 
 /** @import { LateFact, Paged, Place } from "../types.js" */
-import { get, search, url } from "../api.js";
+import { may } from "../actions.js";
+import { spelledOut } from "../amounts.js";
+import { call, get, search, url } from "../api.js";
+import { ask } from "../dialog.js";
 import { h } from "../dom.js";
-import { time, words } from "../format.js";
-import { checkoutLink, code, empty, heading, pager, quiet, sellerLink, sum, table } from "../parts.js";
+import { money, time, words } from "../format.js";
+import { button, checkoutLink, code, empty, heading, pager, quiet, sum, table } from "../parts.js";
+import { nameOf, partyLink, shareFields, sharesIn } from "../shares.js";
 
 /** @type {Record<string, string>} */
 const NAMES = {
@@ -23,6 +27,31 @@ const concerns = ({ type, checkout, refund, payout, parent = "" }) => [
   type.startsWith("payout_") && h("a.id", { href: url`#/checkouts?find=${parent}` }, payout ?? parent),
 ];
 
+/** @param {LateFact} chargeback */
+function allocate(chargeback) {
+  const { id, amount, currency } = chargeback;
+  ask(
+    {
+      title: `Take over a chargeback of ${money(amount, currency)}`,
+      lead: "The platform bears what you give here, in the seller's place. That can be done once, and a won dispute undoes it.",
+      fields: shareFields(),
+      effect: (field) => {
+        const { amounts, text } = sharesIn(field, currency);
+        const total = Object.values(amounts).reduce((all, each) => all + each, 0);
+        return {
+          sum: spelledOut(total, currency),
+          text: `is credited to ${nameOf(chargeback)}.${text}`,
+          verb: `Credit ${money(total, currency)}`,
+        };
+      },
+    },
+    async (field) => {
+      await call("PUT", url`/v1/late-facts/${id}/allocation`, sharesIn(field, currency).amounts);
+      return `The platform bears that in place of ${nameOf(chargeback)}.`;
+    },
+  );
+}
+
 /** @param {Place} place */
 export async function chargebacksPage({ query }) {
   /** @type {Paged & {late_facts: LateFact[]}} */
@@ -37,9 +66,10 @@ export async function chargebacksPage({ query }) {
       [
         ["Amount", (each) => sum(each.amount, each.currency), "number"],
         ["What", (each) => [NAMES[each.type] ?? words(each.type), h("div.quiet", {}, code(each.gateway_operation))]],
-        ["Seller", (each) => each.seller && sellerLink(each.seller, each.currency)],
+        ["Seller", (each) => partyLink(each, each.currency)],
         ["For", concerns, "wide"],
         ["Booked (UTC)", (each) => quiet(time(each.booked_at)), "number"],
+        ["Cost", (each) => each.type === "chargeback" && may("finance") && button("Take over", () => allocate(each))],
       ],
       empty("Nothing has come back", "Each is booked by itself as soon as the gateway tells of it."),
     ),

@@ -5,8 +5,9 @@ import { Problem, call, get, session, url } from "../api.js";
 import { h } from "../dom.js";
 import { codeOf, duration, money, sentence, time, words } from "../format.js";
 import { legActions } from "../legs.js";
-import { badge, button, code, facts, heading, name, notice, quiet, section, sellerLink, table } from "../parts.js";
+import { badge, button, code, facts, heading, name, notice, quiet, section, table } from "../parts.js";
 import { isDropped, leftOf, refundableOf, totalOf, waitingOf, withLateFailures } from "../refunded.js";
+import { nameOf, partyLink, tenders } from "../shares.js";
 import { perform } from "../toasts.js";
 import { CAUSES } from "./checkouts.js";
 import { pendingOfCheckout } from "./pending.js";
@@ -47,7 +48,7 @@ function why({ id, waiting, action }) {
 /** @type {(checkout: Timeline, refunds: Refund[]) => Element[]} */
 const waitingRefunds = ({ legs, currency }, refunds) =>
   legs
-    .map((leg) => ({ seller: leg.seller, amount: waitingOf(leg, refunds) }))
+    .map((leg) => ({ seller: nameOf(leg), amount: waitingOf(leg, refunds) }))
     .filter(({ amount }) => amount > 0)
     .map(({ seller, amount }) =>
       notice(
@@ -78,15 +79,17 @@ function legs(checkout, refunds) {
   /** @type {(part: (sold: {amount: number, fee: number, tax: number}) => number) => (leg: Leg) => string} */
   const sold = (part) => (leg) => money(part(leg.capture ?? leg), currency);
   return table(checkout.legs, [
-    ["Seller", (leg) => sellerLink(leg.seller, currency)],
+    ["Seller", (leg) => partyLink(leg, currency)],
     ["Status", (leg) => h("div", {}, legStatus(leg, refunds, currency), legActions(checkout, leg)), "wide"],
-    ["Amount", sold((leg) => leg.amount), "number"],
+    ["Amount", (leg) => [sold(({ amount }) => amount)(leg), tenders(leg.capture ?? leg, currency)], "number"],
     ["Fee", sold((leg) => leg.fee), "number"],
     ["Tax", sold((leg) => leg.tax), "number"],
     [
       "Seller's share",
       (leg) =>
-        isDropped(leg) ? quiet("None") : h("strong", {}, sold(({ amount, fee, tax }) => amount - fee - tax)(leg)),
+        isDropped(leg) || leg.platform
+          ? quiet("None")
+          : h("strong", {}, sold(({ amount, fee, tax }) => amount - fee - tax)(leg)),
       "number",
     ],
   ]);

@@ -19,6 +19,9 @@ const MEANINGS = {
   "platform:adjustments": "Adjustments",
   "platform:suspense": "Unresolved breaks",
   "platform:write_offs": "Breaks written off",
+  "platform:funding:*": "Paid by coupons and credit",
+  "platform:revenue:*": "Earned by platform legs",
+  "platform:goodwill": "Borne for sellers",
 };
 
 /** @param {TrialBalance} sums */

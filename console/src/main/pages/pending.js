@@ -73,7 +73,7 @@ export async function pendingOfCheckout({ id, legs }, entries) {
   const all = await Promise.all(
     legs
       .filter((leg) => isDeferred(leg) && sold.has(leg.seller))
-      .map((leg) => get(url`/v1/checkouts/${id}/legs/${leg.seller}/funds`)),
+      .map((leg) => get(url`/v1/checkouts/${id}/legs/${leg.seller ?? ""}/funds`)),
   );
   return (
     all.length > 0 &&

@@ -3,6 +3,7 @@ import { get, url } from "../api.js";
 import { h } from "../dom.js";
 import { money, sentence, time, words } from "../format.js";
 import { badge, code, name, notice, quiet, section, table } from "../parts.js";
+import { nameOf, tenders } from "../shares.js";
 
 /** @typedef {Paged & {refunds: Refund[], failure?: unknown}} Refunds */
 
@@ -30,10 +31,19 @@ export const refundsSection = ({ currency }, { refunds, more, failure }) =>
       ? notice("warn", "The refunds can't be read now", sentence(failure))
       : table(refunds, [
           ["Refund", (each) => [h("strong", {}, name(each.id)), h("div.quiet", {}, `${time(each.created_at)} UTC`)]],
-          ["Seller", (each) => name(each.seller)],
+          ["Seller", (each) => name(nameOf(each))],
           ["Status", outcome],
           ["Reason", (each) => h("div", {}, each.refund_reason, labels(each.metadata)), "wide"],
           ["By key", (each) => each.key && name(each.key)],
-          ["Amount", (each) => money(each.amount, currency), "number"],
+          [
+            "Amount",
+            (each) => [
+              money(each.amount, currency),
+              tenders(each, currency),
+              each.platform_share !== undefined &&
+                h("div.quiet", {}, `the platform bears ${money(each.platform_share, currency)}`),
+            ],
+            "number",
+          ],
         ]),
   );

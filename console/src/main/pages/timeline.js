@@ -5,7 +5,8 @@
 import { h } from "../dom.js";
 import { duration, money, plural, time, words } from "../format.js";
 import { icon } from "../icons.js";
-import { badge, code, sellerLink } from "../parts.js";
+import { badge, code } from "../parts.js";
+import { nameOf, partyLink } from "../shares.js";
 
 const NAMES = {
   authorization: "Authorization",
@@ -58,7 +59,7 @@ function doing({ activity, next_in_ms = 0, requests, last_result = "" }) {
 
 /** @type {(operation: Operation, currency: string) => Element} */
 function call(
-  { kind, seller, amount, attempt, reference, status, gateway_operation, progress, failed_late },
+  { kind, seller, platform, amount, attempt, reference, status, gateway_operation, progress, failed_late },
   currency,
 ) {
   const unknown = progress?.outcome_unknown && progress.last_result !== "pending";
@@ -69,7 +70,12 @@ function call(
   return moment(
     tone,
     [
-      h("span", {}, `${NAMES[kind]} of ${money(amount, currency)}`, seller && [" for ", sellerLink(seller, currency)]),
+      h(
+        "span",
+        {},
+        `${NAMES[kind]} of ${money(amount, currency)}`,
+        (seller || platform) && [" for ", partyLink({ seller, platform }, currency)],
+      ),
       failed_late ? badge("failed_later") : status !== "succeeded" && badge(state, tone),
     ],
     progress && doing(progress),
@@ -110,7 +116,7 @@ export function timeline(checkout, entries) {
     later.map((entry) =>
       moment(
         "plain",
-        h("span", {}, words(entry.kind), entry.seller && [" for ", sellerLink(entry.seller, entry.currency)]),
+        h("span", {}, words(entry.kind), nameOf(entry) && [" for ", partyLink(entry, entry.currency)]),
         `${time(entry.posted_at)} UTC`,
       ),
     ),

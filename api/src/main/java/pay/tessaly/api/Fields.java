@@ -59,6 +59,10 @@ public final class Fields {
         return object.has(name);
     }
 
+    public boolean isEmptyList(String name) {
+        return object.path(name).isArray() && object.path(name).isEmpty();
+    }
+
     public String text(String name) {
         JsonNode value = object.path(name);
         if (!value.isString()) {

@@ -20,6 +20,7 @@ public final class LegView {
         Split terms = legs.terms(leg);
         if (terms != null) {
             Views.split(terms, json.writeObjectPropertyStart("capture"));
+            FundingJson.write(checkout.sold(leg).funding(), terms.amount(), json);
             Json.optional(json, "id", legs.captureId(leg));
             json.writeEndObject();
         }
@@ -52,6 +53,11 @@ public final class LegView {
     }
 
     private static String statusInWhole(Checkout checkout, int leg) {
+        if (!checkout.order().needsCard(leg)) {
+            return checkout.isSold(leg)
+                    ? "captured"
+                    : checkout.reason() == Checkout.Reason.NONE ? "pending" : "canceled";
+        }
         Step capture = checkout.steps().capture(leg);
         if (capture.hasSucceeded()) {
             Step reversal = checkout.steps().reversal(leg);

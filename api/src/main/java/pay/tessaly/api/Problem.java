@@ -95,7 +95,13 @@ public final class Problem extends RuntimeException {
                 new Problem(409, "leg_already_canceled", "the leg was canceled, or its hold has expired");
             case EXCEEDS_LEG ->
                 invalid("amount, fee and tax", "must each be at most the leg's, and the amount at least fee plus tax");
-            case SELLER_NOT_IN_CHECKOUT -> invalid("seller", "has no leg in this checkout");
+            case EXCEEDS_FEE -> invalid("fee", "is more than is left of the leg's fee");
+            case EXCEEDS_TAX -> invalid("tax", "is more than is left of the leg's tax");
+            case EXCEEDS_CHARGEBACK ->
+                invalid("fee, tax and platform_share", "add up to more than the seller still bears of this chargeback");
+            case ALREADY_ALLOCATED ->
+                new Problem(409, "already_allocated", "the chargeback was allocated with other amounts");
+            case SELLER_NOT_IN_CHECKOUT -> invalid("seller or platform", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
             case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");
             case NEVER_MADE ->

@@ -22,7 +22,7 @@ public final class Views {
 
     private static void checkoutWithToken(Checkout checkout, JsonGenerator json) {
         checkoutWithoutToken(checkout, json);
-        json.writeStringProperty("payment_method", checkout.order().paymentMethod());
+        Json.optional(json, "payment_method", checkout.order().paymentMethod());
     }
 
     /** A payment token can be charged again, so a support key isn't shown it. Whoever has a challenge's link can answer it. */
@@ -70,13 +70,17 @@ public final class Views {
                 .writeArrayPropertyStart("legs");
         for (int i = 0; i < order.legs().size(); i++) {
             Order.Leg leg = order.legs().get(i);
-            split(leg.split(), json.writeStartObject().writeStringProperty("seller", leg.seller()));
+            split(leg.split(), FundingJson.party(leg.seller(), json.writeStartObject()));
+            FundingJson.write(leg.funding(), leg.split().amount(), json);
             payable(order.deferral(i), json);
             NoteViews.leg(checkout, i, json);
             LegView.progress(checkout, i, json);
             json.writeEndObject();
         }
         json.writeEndArray().writeStringProperty("created_at", Json.time(checkout.createdAtMs()));
+        if (order.hasFunding()) {
+            json.writeNumberProperty("card_amount", order.cardTotal());
+        }
         if (checkout.perLeg() != null) {
             json.writeBooleanProperty("per_leg", true);
         }
@@ -101,8 +105,12 @@ public final class Views {
     public static void refund(Refund refund, JsonGenerator json) {
         boolean failed = refund.isFinal() && refund.phase() != Refund.Phase.SUCCEEDED;
         transfer(refund, refund.phase(), failed, json);
-        json.writeStringProperty("checkout", Saga.ownerOf(refund.key())).writeStringProperty("seller", refund.seller());
+        FundingJson.party(refund.seller(), json.writeStringProperty("checkout", Saga.ownerOf(refund.key())));
         split(refund.split(), json.writeStringProperty("currency", refund.currency()));
+        if (refund.shares().platformShare() > 0) {
+            json.writeNumberProperty("platform_share", refund.shares().platformShare());
+        }
+        FundingJson.write(refund.shares().funding(), refund.split().amount(), json);
         json.writeStringProperty("created_at", Json.time(refund.createdAtMs()));
         finishedAt(refund.finishedAtMs(), json);
         NoteViews.declineCode(refund.step(), json);
@@ -151,7 +159,7 @@ public final class Views {
         return switch (entry.kind().cause()) {
             case ADJUSTMENT -> "adjustment";
             case REMITTANCE -> "remittance";
-            case CHECKOUT, REFUND, PAYOUT, LATE_FACT, BREAK, PENDING_FUNDS ->
+            case CHECKOUT, REFUND, PAYOUT, LATE_FACT, BREAK, PENDING_FUNDS, ALLOCATION ->
                 entry.checkout().isEmpty() ? "payout" : "refund";
         };
     }
@@ -166,7 +174,7 @@ public final class Views {
                 .writeStringProperty("kind", Json.name(entry.kind()));
         json.writeStringProperty("currency", entry.currency())
                 .writeStringProperty("posted_at", Json.time(posted.postedAtMs()));
-        Json.optional(json, "seller", entry.seller());
+        FundingJson.party(entry.seller(), json);
         Json.optional(json, "checkout", entry.checkout());
         if (entry.kind().isAboutBreak()) {
             String[] label = entry.transfer().split(":");
@@ -183,7 +191,7 @@ public final class Views {
                 json,
                 "postings",
                 entry.postings(),
-                posting -> json.writeStringProperty("account", posting.account().nameFor(entry.seller()))
+                posting -> json.writeStringProperty("account", posting.accountName())
                         .writeNumberProperty("debit", posting.debit())
                         .writeNumberProperty("credit", posting.credit()));
     }

@@ -1,5 +1,7 @@
 package pay.tessaly.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -47,20 +49,22 @@ public record Checkout(
         }
     }
 
-    public Leg leg(String seller) {
-        return legs.stream()
-                .filter(leg -> leg.seller.equals(seller))
-                .findFirst()
-                .orElseThrow();
+    /** @param name a seller, or the name of a platform leg */
+    public Leg leg(String name) {
+        return legs.stream().filter(leg -> leg.name().equals(name)).findFirst().orElseThrow();
     }
 
     /** What a leg that is captured alone is captured for. */
     public record Capture(
-            long amount, long fee, long tax, @Nullable String id) {}
+            long amount,
+            long fee,
+            long tax,
+            @Nullable String id,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Funding> funding) {}
 
     /** @param reason why a leg that ended alone was canceled */
     public record Leg(
-            String seller,
+            @Nullable String seller,
             long amount,
             long fee,
             long tax,
@@ -69,7 +73,14 @@ public record Checkout(
             @Nullable String reason,
             @Nullable String declineCode,
             @JsonSetter(nulls = Nulls.AS_EMPTY) long refunded,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) long chargedBack) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) long chargedBack,
+            @Nullable String platform,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Funding> funding) {
+        /** Its seller, or its name if it is the platform's. The calls about one leg take either. */
+        public String name() {
+            return seller != null ? seller : requireNonNull(platform);
+        }
+
         public boolean hasEnded() {
             return !status.equals("pending") && !status.equals("capturing");
         }

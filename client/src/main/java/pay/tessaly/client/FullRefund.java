@@ -1,5 +1,7 @@
 package pay.tessaly.client;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 
 /**
@@ -7,4 +9,10 @@ import java.util.List;
  *
  * @param refunds one for each leg that had money left
  */
-public record FullRefund(String id, Refund.Status status, String checkout, long amount, List<Refund> refunds) {}
+public record FullRefund(
+        String id,
+        Refund.Status status,
+        String checkout,
+        long amount,
+        List<Refund> refunds,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Funding> funding) {}

@@ -15,6 +15,7 @@ public record JournalEntry(
         @Nullable String refund,
         @Nullable String payout,
         @Nullable String gatewayOperation,
-        List<Posting> postings) {
+        List<Posting> postings,
+        @Nullable String platform) {
     public record Posting(String account, long debit, long credit) {}
 }

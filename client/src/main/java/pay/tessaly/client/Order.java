@@ -1,5 +1,7 @@
 package pay.tessaly.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -8,17 +10,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a checkout asks for.
  *
- * @param paymentMethod the gateway's token, never a card number
+ * @param paymentMethod the gateway's token, never a card number. It may be empty if funding pays every leg whole
  */
 public record Order(
         String shopper,
         String currency,
-        String paymentMethod,
+        @JsonInclude(Include.NON_EMPTY) String paymentMethod,
         List<Leg> legs,
         Capture capture,
         long timeoutS,
@@ -28,27 +31,50 @@ public record Order(
         ThreeDSecure threeDSecure) {
     public static final long DEFAULT_TIMEOUT_S = 900;
 
-    /** One seller's part, in minor units. The amount includes the tax, and the seller earns it less fee and tax. */
+    /** One seller's part or one of the platform's, in minor units. The amount is gross and includes the tax, and the seller earns it less fee and tax. */
     public record Leg(
-            String seller,
+            @JsonInclude(Include.NON_NULL) @Nullable String seller,
             long amount,
             long fee,
             long tax,
             @JsonInclude(Include.NON_NULL) @Nullable Instant payableAt,
-            @JsonInclude(Include.NON_DEFAULT) boolean payableOnRelease) {
-        /** One that is payable as soon as it is sold. */
+            @JsonInclude(Include.NON_DEFAULT) boolean payableOnRelease,
+            @JsonInclude(Include.NON_NULL) @Nullable String platform,
+            @JsonInclude(Include.NON_EMPTY) List<Funding> funding) {
+        public Leg {
+            funding = List.copyOf(funding);
+        }
+
+        /** One that the card pays, and that is payable as soon as it is sold. */
         public Leg(String seller, long amount, long fee, long tax) {
-            this(seller, amount, fee, tax, null, false);
+            this(seller, amount, fee, tax, null, false, null, List.of());
+        }
+
+        /** A leg of the platform's own, such as its shipping. */
+        public static Leg ofPlatform(String name, long amount, long tax) {
+            return new Leg(null, amount, 0, tax, null, false, name, List.of());
+        }
+
+        /** This source pays so much of the amount, beside any others. The card pays the rest. */
+        public Leg withFunding(String source, long paid) {
+            List<Funding> all = Stream.concat(funding.stream(), Stream.of(new Funding(source, paid)))
+                    .toList();
+            return new Leg(seller, amount, fee, tax, payableAt, payableOnRelease, platform, all);
+        }
+
+        /** Its seller, or its name if it is the platform's. The calls about one leg take either. */
+        public String name() {
+            return seller != null ? seller : requireNonNull(platform);
         }
 
         /** The seller's share is pending until this time, or an earlier {@link Tessaly#releaseFunds}. */
         public Leg withPayableAt(Instant time) {
-            return new Leg(seller, amount, fee, tax, time, payableOnRelease);
+            return new Leg(seller, amount, fee, tax, time, payableOnRelease, platform, funding);
         }
 
         /** The seller's share is pending until {@link Tessaly#releaseFunds}. */
         public Leg withPayableOnRelease() {
-            return new Leg(seller, amount, fee, tax, payableAt, true);
+            return new Leg(seller, amount, fee, tax, payableAt, true, platform, funding);
         }
     }
 

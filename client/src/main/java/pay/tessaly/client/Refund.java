@@ -2,6 +2,7 @@ package pay.tessaly.client;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param refundReason why it was asked for
  * @param key the name of the key that made it
  * @param failedLate only in a checkout's list: it succeeded, and the gateway declined it later
+ * @param funding what goes back to each of the leg's sources. The card gets the rest
  */
 public record Refund(
         String id,
@@ -19,7 +21,7 @@ public record Refund(
         long version,
         @Nullable String reason,
         String checkout,
-        String seller,
+        @Nullable String seller,
         long amount,
         long fee,
         long tax,
@@ -27,7 +29,10 @@ public record Refund(
         @Nullable String refundReason,
         @Nullable String key,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean failedLate) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean failedLate,
+        @Nullable String platform,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) long platformShare,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Funding> funding) {
     public enum Status {
         PENDING,
         SUCCEEDED,

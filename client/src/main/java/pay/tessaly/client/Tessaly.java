@@ -80,7 +80,13 @@ public final class Tessaly implements AutoCloseable {
 
     public Refund createRefund(String checkout, String id, String seller, long amount, RefundNote note, Wait wait)
             throws TessalyException, InterruptedException {
-        String body = note.toJson(Map.of("seller", seller, "amount", amount));
+        return createRefund(checkout, id, seller, RefundTerms.of(amount), note, wait);
+    }
+
+    /** @param leg a seller, or the name of a platform leg */
+    public Refund createRefund(String checkout, String id, String leg, RefundTerms terms, RefundNote note, Wait wait)
+            throws TessalyException, InterruptedException {
+        String body = note.toJson(terms.fieldsFor(leg));
         return call("PUT", Paths.refund(checkout, id), "", body, wait, Refund.class);
     }
 

@@ -31,6 +31,7 @@ import pay.tessaly.api.payments.LegRoutes;
 import pay.tessaly.api.payments.PaymentRoutes;
 import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.api.payments.SearchRoutes;
+import pay.tessaly.api.reconcile.AllocationRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
 import pay.tessaly.api.reconcile.LateFactRoute;
 import pay.tessaly.api.reconcile.StatusRoute;
@@ -70,6 +71,7 @@ final class Routes {
         routes.addAll(ConsoleRoutes.of(node, meters, sandbox));
         routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
         routes.addAll(BreakRoutes.ALL);
+        routes.addAll(AllocationRoutes.ALL);
         routes.addAll(new WebhookRoutes(config.seal()).routes());
         routes.add(OpenApi.route(routes));
         return routes.stream().map(OpenApi::strict).toList();

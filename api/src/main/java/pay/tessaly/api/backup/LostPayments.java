@@ -25,6 +25,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.payout.Payout;
@@ -185,7 +186,7 @@ final class LostPayments {
             if (transfer != null) {
                 done.run();
             } else if (ref.kind() == OperationRef.Kind.PAYOUT) {
-                overstated.putIfAbsent(ref.owner(), found.id());
+                overstate(ref.owner(), found);
                 done.run();
             } else {
                 find(ref, ref.owner(), checkout -> {
@@ -206,8 +207,14 @@ final class LostPayments {
             if (checkout.isSold(leg)
                     && (capture.isEmpty()
                             || capture.equals(checkout.steps().capture(leg).operation()))) {
-                overstated.putIfAbsent(checkout.order().legs().get(leg).seller(), found.id());
+                overstate(checkout.order().legs().get(leg).seller(), found);
             }
+        }
+    }
+
+    private void overstate(String party, Break found) {
+        if (Party.isSeller(party)) {
+            overstated.putIfAbsent(party, found.id());
         }
     }
 
@@ -216,7 +223,7 @@ final class LostPayments {
         write(ref, asked.unlessItFails(), saved -> {
             Payout payout = saved == null ? null : Payout.read(Saga.key(ref.owner(), ref.part()), saved);
             if (payout == null || !count(payout, payout.step(), row)) {
-                overstated.putIfAbsent(ref.owner(), found.id());
+                overstate(ref.owner(), found);
             }
             done.run();
         });
@@ -243,8 +250,8 @@ final class LostPayments {
                         boolean posted = answer.flag();
                         booked += posted ? 1 : 0;
                         posting += posted ? 0 : 1;
-                    } else if (row.net() < 0 && !found.difference().seller().isEmpty()) {
-                        overstated.putIfAbsent(found.difference().seller(), found.id());
+                    } else if (row.net() < 0) {
+                        overstate(found.difference().seller(), found);
                     }
                     done.run();
                 }));

@@ -3,6 +3,7 @@ package pay.tessaly.api.console;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.LateFailures;
 import pay.tessaly.api.NoteViews;
 import pay.tessaly.api.Views;
@@ -26,7 +27,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
     void summary(JsonGenerator json) {
         Checkout checkout = inspection.checkout();
         Views.checkoutFor(exchange.key()).accept(checkout, json);
-        json.writeNumberProperty("total", checkout.order().total());
+        json.writeNumberProperty("total", checkout.order().grossTotal());
         if (!checkout.isFinal()) {
             Cause.of(
                             inspection.calls(),
@@ -73,28 +74,19 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         CheckoutSteps steps = checkout.steps();
         Order order = checkout.order();
         json.writeArrayPropertyStart("operations");
-        operation(json, failed, Kind.AUTHORIZATION, "", order.total(), steps.authorization());
+        operation(json, failed, Kind.AUTHORIZATION, "", order.cardTotal(), steps.authorization());
         for (int leg = 0; leg < order.legs().size(); leg++) {
             operation(json, failed, Kind.CAPTURE, checkout.sold(leg), steps.capture(leg));
         }
-        operation(json, failed, Kind.VOID, "", uncaptured(checkout), steps.voiding());
+        operation(json, failed, Kind.VOID, "", steps.uncaptured(), steps.voiding());
         for (int leg = 0; leg < order.legs().size(); leg++) {
             operation(json, failed, Kind.REVERSAL, checkout.sold(leg), steps.reversal(leg));
         }
         json.writeEndArray();
     }
 
-    /** What a void releases. A capture has left the hold even if it is then refunded. */
-    private static long uncaptured(Checkout checkout) {
-        return checkout.order().total()
-                - IntStream.range(0, checkout.order().legCount())
-                        .filter(leg -> checkout.steps().capture(leg).hasSucceeded())
-                        .mapToLong(leg -> checkout.sold(leg).split().amount())
-                        .sum();
-    }
-
     private void operation(JsonGenerator json, LateFailures failed, Kind kind, Order.Leg leg, Step step) {
-        operation(json, failed, kind, leg.seller(), leg.split().amount() - step.withheld(), step);
+        operation(json, failed, kind, leg.seller(), leg.card() - step.withheld(), step);
     }
 
     private void operation(JsonGenerator json, LateFailures failed, Kind kind, String seller, long amount, Step step) {
@@ -103,7 +95,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         }
         var ref = new OperationRef(kind, inspection.checkout().key(), seller, step.attempt());
         json.writeStartObject().writeStringProperty("kind", Json.name(kind));
-        Json.optional(json, "seller", seller);
+        FundingJson.party(seller, json);
         json.writeNumberProperty("amount", amount)
                 .writeNumberProperty("attempt", step.attempt())
                 .writeStringProperty(

@@ -3,6 +3,7 @@ package pay.tessaly.api.events;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.BiConsumer;
+import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.LegView;
 import pay.tessaly.api.Views;
 import pay.tessaly.api.finance.PendingRoutes;
@@ -57,8 +58,7 @@ public final class EventViews {
                         "leg." + LegView.status(ended.checkout(), ended.leg()),
                         key,
                         requireNonNull(ended.checkout().perLeg()).endedAtMs(ended.leg()),
-                        json -> showCheckout.accept(
-                                ended.checkout(), json.writeStringProperty("seller", ended.seller())));
+                        json -> showCheckout.accept(ended.checkout(), FundingJson.party(ended.seller(), json)));
             }
             case Stored.CHALLENGE_STEP -> {
                 Checkout checkout = Checkout.read(Challenges.checkoutOf(key), in);

@@ -32,9 +32,10 @@ public final class BalanceRoutes {
     private static void account(Exchange exchange) {
         String name = exchange.target().segment(3);
         String[] parts = name.split(":");
-        String seller = parts.length == 3 && Ids.isValid(parts[1]) ? parts[1] : "?";
+        String id = parts.length == 3 ? parts[name.startsWith("seller:") ? 1 : 2] : "";
         Account account = Account.ALL.stream()
-                .filter(each -> each.nameFor(seller).equals(name) && !name.contains("?"))
+                .filter(each ->
+                        each.nameFor(id).equals(name) && (Ids.isValid(id) || !(each.isPerSeller() || each.isNamed())))
                 .findFirst()
                 .orElseThrow(() -> Problem.notFound("an account is one of "
                         + Account.ALL.stream().map(each -> each.nameFor("{id}")).toList()));
@@ -45,11 +46,18 @@ public final class BalanceRoutes {
                         totals,
                         account,
                         json.writeStringProperty("account", name).writeStringProperty("currency", currency)));
+        var row = new Query.SellerTotals(account.partyNamed(id), currency);
         if (account.isPerSeller()) {
             exchange.read(
-                    exchange.placement().owner(ShardKinds.LEDGER, seller),
-                    new Query.SellerTotals(seller, currency),
+                    Ledgers.of(exchange, id),
+                    row,
                     answer -> show.accept(Totals.ofSeller().load(answer)));
+        } else if (account.isNamed()) {
+            exchange.readAll(ShardKinds.LEDGER, row, answers -> {
+                Totals sum = Totals.ofSeller();
+                answers.forEach(answer -> sum.add(Totals.ofSeller().load(answer)));
+                show.accept(sum);
+            });
         } else {
             sumShards(
                     exchange,

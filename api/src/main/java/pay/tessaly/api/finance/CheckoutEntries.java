@@ -13,6 +13,7 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.PerLeg;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.statement.LedgerQuery;
@@ -66,7 +67,7 @@ final class CheckoutEntries {
     private void start() {
         List<String> sellers =
                 checkout.order().legs().stream().map(leg -> leg.seller()).toList();
-        sellers.stream().map(seller -> Ledgers.of(exchange, seller)).distinct().forEach(shard -> {
+        sellers.stream().map(this::ledgerOf).distinct().forEach(shard -> {
             searches++;
             findOthers(shard, Trail.NONE);
         });
@@ -78,6 +79,10 @@ final class CheckoutEntries {
                 findSale(sellers.get(leg), legs == null ? checkout.changedAtMs() : legs.endedAtMs(leg), Span.UNSET);
             }
         }
+    }
+
+    private Shard ledgerOf(String party) {
+        return Ledgers.of(exchange, Entry.homeOf(party, checkout.key()));
     }
 
     private void findOthers(Shard shard, long from) {
@@ -93,7 +98,7 @@ final class CheckoutEntries {
     }
 
     private void findSale(String seller, long nearMs, Span searched) {
-        Shard shard = Ledgers.of(exchange, seller);
+        Shard shard = ledgerOf(seller);
         String currency = checkout.order().currency();
         var query = new LedgerQuery.Sale(checkout.key(), seller, currency, nearMs, searched);
         Ledgers.ask(exchange, shard, query, answer -> {

@@ -6,6 +6,7 @@ import pay.tessaly.api.Views;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.journal.Adjustment;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.journal.PostedEntry;
 
 /** Entries as CSV, with a row for each posting. */
@@ -22,7 +23,7 @@ final class JournalCsv {
                 Json.time(posted.postedAtMs()),
                 Views.entryId(ledgerShard, position),
                 Json.name(entry.kind()),
-                text(entry.seller()),
+                text(Party.isSeller(entry.seller()) ? entry.seller() : ""),
                 text(entry.checkout()),
                 text(entry.transfer()),
                 text(entry.operation()),
@@ -34,7 +35,7 @@ final class JournalCsv {
             csv.append(String.join(
                             ",",
                             shared,
-                            posting.account().nameFor(entry.seller()),
+                            posting.accountName(),
                             Csv.amount(posting.debit(), decimals),
                             Csv.amount(posting.credit(), decimals),
                             note))

@@ -1,18 +1,24 @@
 package pay.tessaly.api.finance;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Terms;
+import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.statement.LedgerQuery;
+import tools.jackson.core.JsonGenerator;
 
 /** What a payout run would pay, and whom one didn't. */
 public final class RunReports {
@@ -29,12 +35,29 @@ public final class RunReports {
         Fanout.forEach(
                 exchange.placement().shards(ShardKinds.LEDGER),
                 (shard, done) -> previewFrom(new LedgerQuery.RunPreview(0, terms), exchange, shard, steps, done),
-                () -> exchange.json(200, json -> {
-                    Progress sum = Progress.sum(steps);
-                    RunRoutes.show(terms, json);
-                    RunRoutes.show("due", sum.of(Progress.Fate.PENDING), json);
-                    RunRoutes.show("held", sum.of(Progress.Fate.HELD), json);
-                }));
+                () -> BalanceRoutes.sumShards(
+                        exchange,
+                        new Query.ShardTotals(),
+                        byCurrency -> exchange.json(200, json -> {
+                            Progress sum = Progress.sum(steps);
+                            RunRoutes.show(terms, json);
+                            RunRoutes.show("due", sum.of(Progress.Fate.PENDING), json);
+                            RunRoutes.show("held", sum.of(Progress.Fate.HELD), json);
+                            showCover(
+                                    sum.of(Progress.Fate.PENDING).amount(),
+                                    byCurrency.getOrDefault(terms.currency(), Totals.ofAllAccounts()),
+                                    json);
+                        })));
+    }
+
+    /** What a source has paid for a sale never reaches a gateway. Payouts and refunds that are under way have their share of it first. */
+    private static void showCover(BigInteger due, Totals totals, JsonGenerator json) {
+        BigInteger available = Stream.of(Account.CLEARING, Account.IN_TRANSIT, Account.REFUNDS_DUE)
+                .map(totals::balance)
+                .reduce(BigInteger.ZERO, BigInteger::add)
+                .negate();
+        json.writeNumberProperty("available", available)
+                .writeNumberProperty("pay_in", due.subtract(available).max(BigInteger.ZERO));
     }
 
     private static long minimum(Exchange exchange) {

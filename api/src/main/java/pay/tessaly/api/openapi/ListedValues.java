@@ -17,9 +17,9 @@ final class ListedValues {
         names(EntryKind.values()).forEach(schemas.withObject("/EntryKind").putArray("enum")::add);
 
         ObjectNode endedLeg = schemas.path("Checkout").asObject().deepCopy();
-        endedLeg.put("description", "A checkout, and the seller whose leg has ended.");
+        endedLeg.put("description", "A checkout, and the seller or platform leg that has ended.");
         endedLeg.withObject("/properties/seller").put("$ref", "Id");
-        endedLeg.withArrayProperty("required").add("seller");
+        endedLeg.withObject("/properties/platform").put("$ref", "PlatformLeg");
         schemas.set("EndedLeg", endedLeg);
         addEvents(schemas);
     }

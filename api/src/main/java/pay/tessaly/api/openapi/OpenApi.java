@@ -30,6 +30,7 @@ public final class OpenApi {
             "payments",
             "support",
             "legs",
+            "funding",
             "ledger",
             "payout-runs",
             "reconciliation",

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.NoteViews;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
@@ -21,6 +22,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.checkout.RefundNote;
+import pay.tessaly.money.journal.Funding;
 
 /** A request about a refund of all that remains. Its wait is for each of the parts in turn. */
 public final class FullRefundCall {
@@ -53,8 +55,8 @@ public final class FullRefundCall {
         if (id.length() > FullRefund.MAX_ID_CHARS) {
             throw Problem.invalid("id", "must be at most " + FullRefund.MAX_ID_CHARS + " characters");
         }
-        Fields body = Fields.parseIfAny(exchange, Set.of("seller", "refund_reason", "metadata"));
-        String seller = body.has("seller") ? body.id("seller") : "";
+        Fields body = Fields.parseIfAny(exchange, Set.of("seller", FundingJson.PLATFORM, "refund_reason", "metadata"));
+        String seller = body.has("seller") || body.has(FundingJson.PLATFORM) ? FundingJson.party(body) : "";
         RefundNote note = Notes.ofRefund(exchange, body);
         new RulesForNew(exchange, shard(), new Query.Find(FullRefund.key(checkout, id), Query.Until.NOW, 0))
                 .check(
@@ -117,17 +119,15 @@ public final class FullRefundCall {
     private void show(FullRefund refund) {
         boolean isFinal = parts.stream().allMatch(Refund::isFinal);
         boolean failed = parts.stream().anyMatch(part -> part.phase() != Refund.Phase.SUCCEEDED);
+        long amount = parts.stream().mapToLong(part -> part.split().amount()).sum();
+        Funding funding = parts.stream().map(part -> part.shares().funding()).reduce(Funding.NONE, Funding::plus);
         exchange.json(isFinal || exchange.isRead() ? 200 : 202, json -> {
             json.writeStringProperty("id", id)
                     .writeStringProperty("status", !isFinal ? "pending" : failed ? "failed" : "succeeded")
                     .writeStringProperty("checkout", checkout)
-                    .writeNumberProperty(
-                            "amount",
-                            parts.stream()
-                                    .mapToLong(part -> part.split().amount())
-                                    .sum())
+                    .writeNumberProperty("amount", amount)
                     .writeStringProperty("created_at", Json.time(refund.createdAtMs()));
-            Json.optional(json, "seller", refund.seller());
+            FundingJson.write(funding, amount, FundingJson.party(refund.seller(), json));
             NoteViews.refundNote(refund.note(), json);
             Json.objects(json, "refunds", parts, part -> Views.refund(part, json));
         });

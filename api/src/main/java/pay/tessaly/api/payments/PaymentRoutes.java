@@ -1,10 +1,10 @@
 package pay.tessaly.api.payments;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.ThreeDSecureJson;
@@ -13,6 +13,7 @@ import pay.tessaly.api.Views;
 import pay.tessaly.backoffice.payouts.OtherHoldings;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Allocation;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Order;
@@ -36,8 +37,7 @@ public final class PaymentRoutes {
             "capture",
             "metadata",
             ThreeDSecureJson.FIELD);
-    private static final Set<String> LEG_FIELDS =
-            Set.of("seller", "amount", "fee", "tax", PayableFields.AT, PayableFields.ON_RELEASE);
+
     private static final String CHECKOUT = "/v1/checkouts/{id}";
     private static final String REFUND = "/v1/checkouts/{checkout}/refunds/{id}";
     private static final String PAYOUT = "/v1/sellers/{seller}/payouts/{id}";
@@ -83,6 +83,9 @@ public final class PaymentRoutes {
         call.requireRoom();
         Fields body = exchange.body(ORDER_FIELDS);
         Order plain = order(exchange, body);
+        if (!body.has("payment_method") && plain.needsCard()) {
+            throw body.invalid("payment_method", "is missing, and is needed unless funding pays every leg whole");
+        }
         boolean allowsChallenge = body.has(ThreeDSecureJson.FIELD);
         Order order = allowsChallenge ? plain.with(ThreeDSecureJson.read(body)) : plain;
         if (allowsChallenge) {
@@ -96,6 +99,7 @@ public final class PaymentRoutes {
                     Valid.requireNoCardNumber("shopper", order.shopper());
                     Valid.requireToken("payment_method", order.paymentMethod());
                     Notes.requireNoCardNumber(order.metadata());
+                    LegFields.requireNoCardNumber(order);
                 },
                 saved -> saved.order().meansSameAs(order),
                 () -> call.write(
@@ -110,32 +114,13 @@ public final class PaymentRoutes {
         }
         String shopper = body.id("shopper");
         String currency = body.currency("currency");
-        String paymentMethod = Valid.paymentMethod("payment_method", body.text("payment_method"));
+        String paymentMethod =
+                body.has("payment_method") ? Valid.paymentMethod("payment_method", body.text("payment_method")) : "";
         int timeoutS = (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S);
-        List<Fields> legs = body.objects("legs", Order.MAX_LEGS, LEG_FIELDS);
-        return new Order(shopper, currency, paymentMethod, timeoutS, capture.equals("manual"), legs(legs))
+        List<Fields> legs = body.objects("legs", Order.MAX_LEGS, LegFields.ALL);
+        return new Order(shopper, currency, paymentMethod, timeoutS, capture.equals("manual"), LegFields.read(legs))
                 .with(Notes.metadata(exchange, body))
                 .withDeferrals(PayableFields.of(legs));
-    }
-
-    private static List<Order.Leg> legs(List<Fields> asked) {
-        List<Order.Leg> legs = new ArrayList<>();
-        for (Fields leg : asked) {
-            String seller = leg.id("seller");
-            long amount = leg.amount("amount");
-            long fee = leg.whole("fee", 0, Split.MAX_AMOUNT, 0);
-            long tax = leg.whole("tax", 0, Split.MAX_AMOUNT, 0);
-            if (fee + tax > amount) {
-                throw leg.invalid("amount", "must be at least fee plus tax");
-            }
-            for (Order.Leg earlier : legs) {
-                if (earlier.seller().equals(seller)) {
-                    throw leg.invalid("seller", "has another leg in this checkout");
-                }
-            }
-            legs.add(new Order.Leg(seller, new Split(amount, fee, tax)));
-        }
-        return legs;
     }
 
     private static void signal(Exchange exchange, CheckoutCommand.Action action) {
@@ -148,13 +133,16 @@ public final class PaymentRoutes {
 
     private static void askRefund(Exchange exchange, ResentPayments resent) {
         SagaCall<Refund> call = refund(exchange);
-        Fields body = exchange.body(Set.of("seller", "amount", "refund_reason", "metadata"));
+        Fields body = exchange.body(Set.of(
+                "seller", FundingJson.PLATFORM, "amount", "fee", "tax", "platform_share", "refund_reason", "metadata"));
         var asked = new CheckoutCommand.AskRefund(
                 exchange.target().segment(3),
                 exchange.target().segment(5),
-                body.id("seller"),
+                FundingJson.party(body),
                 body.amount("amount"),
+                allocation(body),
                 Notes.ofRefund(exchange, body));
+        exchange.requireLevel(asked.since());
         call.checkIfNew(
                 () -> {
                     Valid.requireNoCardNumber("id", exchange.target().segment(5));
@@ -162,6 +150,17 @@ public final class PaymentRoutes {
                 },
                 saved -> Notes.isSaved(asked.note(), saved.note()),
                 () -> call.write(asked, resent));
+    }
+
+    private static Allocation allocation(Fields body) {
+        var asked = new Allocation(
+                body.whole("fee", 0, Split.MAX_AMOUNT, Allocation.UNSET),
+                body.whole("tax", 0, Split.MAX_AMOUNT, Allocation.UNSET),
+                body.whole("platform_share", 0, Split.MAX_AMOUNT, 0));
+        if (asked.stated() > body.amount("amount")) {
+            throw body.invalid("amount", "must be at least fee plus tax plus platform_share");
+        }
+        return asked;
     }
 
     private static void payOut(Exchange exchange, ResentPayments resent) {

@@ -12,6 +12,7 @@ import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -26,6 +27,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.RefundTerms;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -56,16 +58,23 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
         Order order = submit.order();
         Runnable asNew = () -> exchange.write(shard, submit, then);
         var authorization = new OperationRef(OperationRef.Kind.AUTHORIZATION, submit.id(), "", 1);
+        Runnable asResent = () -> {
+            var resent = new RestorationCommand.Resubmit(submit.id(), order, submit.origin());
+            exchange.requireLevel(resent.since());
+            exchange.write(shard, resent, then);
+        };
+        Runnable ifUntraced = order.needsCard() || hasResumed(exchange) ? onceResumed(exchange, asNew) : asResent;
         ifUnknown(
                 exchange,
                 shard,
                 findOrAdmit(exchange, submit.id(), order),
                 asNew,
-                () -> search(exchange, authorization, hold -> hold.isFor(order.total(), order.currency()), asNew, _ -> {
-                    var resent = new RestorationCommand.Resubmit(submit.id(), order, submit.origin());
-                    exchange.requireLevel(resent.since());
-                    exchange.write(shard, resent, then);
-                }));
+                () -> search(
+                        exchange,
+                        authorization,
+                        hold -> hold.isFor(order.cardTotal(), order.currency()),
+                        ifUntraced,
+                        _ -> asResent.run()));
     }
 
     @Override
@@ -73,7 +82,13 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
         OperationRef ref = transfer.firstAttempt();
         Runnable asNew = () -> exchange.write(shard, transfer, then);
         // The books may have the row of a payout that the search misses.
-        Runnable ifUntraced = () -> writeUnlessItFails(exchange, shard, transfer.unlessItFails(), then, asNew);
+        Runnable ifNew =
+                onceResumed(exchange, () -> writeUnlessItFails(exchange, shard, transfer.unlessItFails(), then, asNew));
+        Runnable ifUntraced = transfer instanceof CheckoutCommand.AskRefund refund
+                        && !hasResumed(exchange)
+                        && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)
+                ? () -> writeUnlessItFails(exchange, shard, new RestorationCommand.RefundToSources(refund), then, ifNew)
+                : ifNew;
         Consumer<GatewayOperation> ifShown =
                 shown -> writeUnlessItFails(exchange, shard, booking(exchange, transfer, shown), then, () -> {
                     if (shown.traceStatus() != Trace.Status.DECLINED) {
@@ -105,7 +120,16 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                 Fanout.forEach(
                         FullRefund.partIds(all, order).entrySet(),
                         (part, done) -> findPart(exchange, all, part.getKey(), part.getValue(), bookings::add, done),
-                        () -> bookParts(exchange, shard, bookings, asNew));
+                        () -> {
+                            if (!bookings.isEmpty()) {
+                                bookParts(exchange, shard, bookings, asNew);
+                            } else if (order.hasFunding()) {
+                                var toSources = new RestorationCommand.RefundAllToSources(all);
+                                writeUnlessItFails(exchange, shard, toSources, then, onceResumed(exchange, asNew));
+                            } else {
+                                onceResumed(exchange, asNew).run();
+                            }
+                        });
             });
         });
     }
@@ -122,7 +146,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                     .max(GatewayOperation.FURTHEST_LAST)
                     .map(shown -> booking(
                             exchange,
-                            new CheckoutCommand.AskRefund(all.checkout(), id, seller, shown.amount(), all.note()),
+                            new CheckoutCommand.AskRefund(all.checkout(), id, seller, grossOf(shown), all.note()),
                             shown))
                     .ifPresent(ifShown);
             done.run();
@@ -131,9 +155,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
 
     /** A part that finds no room was declined, and other refunds have taken its place. */
     private void bookParts(Exchange exchange, Shard shard, List<Command> bookings, Runnable then) {
-        if (bookings.isEmpty()) {
-            refuseUnlessResumed(exchange, RecoveryStage.of(exchange.placement()));
-        }
+
         Fanout.forEach(
                 bookings,
                 (booking, done) -> writeUnlessItFails(exchange, shard, booking, _ -> done.run(), () -> {
@@ -145,7 +167,11 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
     private static boolean hasTermsOf(Transfer transfer, GatewayOperation shown) {
         return transfer instanceof LedgerCommand.PayOut payout
                 ? shown.isFor(payout.amount(), payout.currency())
-                : shown.amount() == ((CheckoutCommand.AskRefund) transfer).amount();
+                : grossOf(shown) == ((CheckoutCommand.AskRefund) transfer).amount();
+    }
+
+    private static long grossOf(GatewayOperation refund) {
+        return RefundTerms.grossOf(refund.amount(), refund.reason());
     }
 
     private static Command booking(Exchange exchange, Transfer transfer, GatewayOperation shown) {
@@ -207,13 +233,11 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
             Exchange exchange,
             OperationRef ref,
             Predicate<GatewayOperation> hasTerms,
-            Runnable ifNew,
+            Runnable ifUntraced,
             Consumer<GatewayOperation> ifShown) {
-        RecoveryStage stage = RecoveryStage.of(exchange.placement());
         searchAll(exchange, ref, found -> {
             if (found.isEmpty()) {
-                refuseUnlessResumed(exchange, stage);
-                ifNew.run();
+                ifUntraced.run();
             } else {
                 ifShown.accept(found.stream()
                         .filter(hasTerms)
@@ -224,11 +248,17 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
     }
 
     /** Until the resume, a request with no trace is refused for good, or a client's retries would make it afterwards. */
-    private void refuseUnlessResumed(Exchange exchange, RecoveryStage stage) {
-        if (!stage.hasResumed()) {
-            throw Problem.of(Verdict.ofUntraced(
-                    gateways.apply(exchange.reactor()).weakestProfile().promisesBounds()));
-        }
+    private Runnable onceResumed(Exchange exchange, Runnable asNew) {
+        return hasResumed(exchange)
+                ? asNew
+                : () -> {
+                    throw Problem.of(Verdict.ofUntraced(
+                            gateways.apply(exchange.reactor()).weakestProfile().promisesBounds()));
+                };
+    }
+
+    private static boolean hasResumed(Exchange exchange) {
+        return RecoveryStage.of(exchange.placement()).hasResumed();
     }
 
     /** @param then gets none only if nothing of the lost cluster's can turn up later */

@@ -3,6 +3,7 @@ package pay.tessaly.api.reconcile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
@@ -112,7 +113,7 @@ public final class BreakRoutes {
         Json.optional(json, "detail", difference.either().detail());
         Json.optional(json, "reference", difference.reference());
         Json.optional(json, "checkout", difference.checkout());
-        Json.optional(json, "seller", difference.seller());
+        FundingJson.party(difference.seller(), json);
         side("gateway", difference.atGateway(), json);
         side("ledger", difference.inLedger(), json);
         Json.objects(

@@ -1,6 +1,7 @@
 package pay.tessaly.api.reconcile;
 
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
@@ -67,7 +68,7 @@ public final class LateFactRoute {
         Json.optional(json, "parent", movement.parent());
         Json.optional(json, "checkout", fact.booked().checkout());
         Json.optional(json, fact.booked().checkout().isEmpty() ? "payout" : "refund", fact.transfer());
-        Json.optional(json, "seller", fact.booked().seller());
+        FundingJson.party(fact.booked().seller(), json);
         json.writeStringProperty("currency", movement.currency())
                 .writeNumberProperty("amount", movement.amount())
                 .writeStringProperty("booked_at", Json.time(fact.bookedAtMs()));

@@ -117,6 +117,7 @@ schemas:
     properties:
       kind: {type: string, enum: [authorization, capture, void, reversal]}
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
       amount: {$ref: Total}
       attempt: {type: integer}
       reference: {type: string}

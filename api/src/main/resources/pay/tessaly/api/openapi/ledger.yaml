@@ -194,6 +194,7 @@ schemas:
       currency: {$ref: Currency}
       posted_at: {$ref: Time}
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
       checkout: {$ref: Id}
       refund: {$ref: Id}
       payout: {$ref: Id}

@@ -38,3 +38,5 @@ schemas:
       amount: {$ref: Amount}
       fee: {$ref: Part}
       tax: {$ref: Part}
+      funding: {type: array, items: {$ref: FundingShare}}
+      card_amount: {$ref: CardAmount}

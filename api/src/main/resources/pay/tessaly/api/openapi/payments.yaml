@@ -32,8 +32,8 @@ calls:
     answers: {200: Checkout, 202: Checkout}
   PUT /v1/checkouts/{checkout}/refunds/{id}:
     operationId: createRefund
-    summary: Give back all or part of one seller's leg
-    description: Fee and tax go back pro rata. A refund that can't be made is saved as failed.
+    summary: Give back all or part of one leg
+    description: The card and each source get their share. Fee and tax go back pro rata unless they are given, and more than is left of either gets 422. A refund that can't be made is saved as failed.
     query: [wait]
     body: RefundRequest
     answers: {200: Refund, 202: Refund}
@@ -67,11 +67,11 @@ schemas:
     description: A manual checkout stays authorized until it is captured, and is voided after 7 days.
   Order:
     type: object
-    required: [shopper, currency, payment_method, legs]
+    required: [shopper, currency, legs]
     properties:
       shopper: {$ref: Id}
       currency: {$ref: Currency}
-      payment_method: {type: string, minLength: 1, maxLength: 255, description: "The gateway's token, never a card number."}
+      payment_method: {type: string, minLength: 1, maxLength: 255, description: "The gateway's token, never a card number. It is needed unless funding pays every leg whole."}
       legs: {type: array, minItems: 1, maxItems: 50, items: {$ref: OrderLeg}}
       timeout_s: {type: integer, minimum: 1, description: It is undone if not captured by then. The default is 900.}
       three_d_secure: {$ref: ThreeDSecure}
@@ -98,10 +98,12 @@ schemas:
       expires_at: {$ref: Time}
   OrderLeg:
     type: object
-    description: One for each seller. The amount includes the tax, and the seller earns it less fee and tax.
-    required: [seller, amount]
+    description: One for each seller or platform leg, so it has either `seller` or `platform`. The amount is the gross price with its tax, and the seller earns it less fee and tax.
+    required: [amount]
     properties:
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
+      funding: {type: array, maxItems: 10, items: {$ref: FundingShare}, description: What pays the leg beside the card.}
       amount: {$ref: Amount}
       fee: {$ref: Part}
       tax: {$ref: Part}
@@ -127,6 +129,7 @@ schemas:
       refunded: {$ref: Refunded}
       charged_back: {$ref: ChargedBack}
       timeout_s: {type: integer}
+      card_amount: {$ref: CardAmount}
       capture: {$ref: Capture}
       per_leg: {type: boolean, description: True once a leg was captured or canceled alone. It completes if any leg is captured.}
       legs: {type: array, items: {$ref: Leg}}
@@ -140,12 +143,15 @@ schemas:
       finished_at: {$ref: Time}
   Leg:
     type: object
-    required: [seller, amount, fee, tax, status]
+    required: [amount, fee, tax, status]
     properties:
       decline_code: {$ref: DeclineCode}
       refunded: {$ref: Refunded}
       charged_back: {$ref: ChargedBack}
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
+      funding: {type: array, items: {$ref: FundingShare}}
+      card_amount: {$ref: CardAmount}
       amount: {$ref: Amount}
       fee: {$ref: Part}
       tax: {$ref: Part}
@@ -157,15 +163,20 @@ schemas:
       finished_at: {$ref: Time}
   RefundRequest:
     type: object
-    required: [seller, amount]
+    description: It names its leg by `seller` or `platform`. The amount is gross, and the seller bears what fee, tax and platform_share leave of it.
+    required: [amount]
     properties:
       refund_reason: {$ref: RefundReason}
       metadata: {$ref: Metadata}
       seller: {$ref: Id}
       amount: {$ref: Amount}
+      platform: {$ref: PlatformLeg}
+      fee: {$ref: Part}
+      tax: {$ref: Part}
+      platform_share: {$ref: PlatformShare}
   Refund:
     type: object
-    required: [id, status, version, checkout, seller, currency, amount, fee, tax, created_at]
+    required: [id, status, version, checkout, currency, amount, fee, tax, created_at]
     properties:
       id: {$ref: Id}
       status: {type: string, enum: [pending, succeeded, failed]}
@@ -178,6 +189,10 @@ schemas:
       key: {type: string, description: The name of the key that made it.}
       checkout: {$ref: Id}
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
+      funding: {type: array, items: {$ref: FundingShare}}
+      card_amount: {$ref: CardAmount}
+      platform_share: {$ref: PlatformShare}
       currency: {$ref: Currency}
       amount: {$ref: Amount}
       fee: {$ref: Part}

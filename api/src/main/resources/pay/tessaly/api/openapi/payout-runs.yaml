@@ -122,12 +122,14 @@ schemas:
       amount: {$ref: Total}
   PayoutRunPreview:
     type: object
-    required: [currency, minimum, due, held]
+    required: [currency, minimum, due, held, available, pay_in]
     properties:
       currency: {$ref: Currency}
       minimum: {$ref: Part}
       due: {$ref: Tally}
       held: {$ref: Tally}
+      available: {type: integer, format: int64, description: "What the gateways hold by the ledger, less payouts and refunds that are under way."}
+      pay_in: {type: integer, format: int64, description: "What they lack for the run, as after coupons and gift cards. It is 0 if they have enough."}
   UnpaidSeller:
     type: object
     required: [seller, reason, amount]

@@ -97,6 +97,7 @@ schemas:
       reference: {type: string}
       checkout: {$ref: Id}
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
       gateway: {$ref: RowAmount}
       ledger: {$ref: RowAmount}
       surplus: {type: array, items: {$ref: RowAmount}, description: "What the gateway has more than the ledger, which a resolution moves. A negative amount is a loss."}
@@ -135,6 +136,7 @@ schemas:
       payout: {$ref: Id}
       checkout: {$ref: Id}
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
       currency: {$ref: Currency}
       amount: {type: integer, format: int64, description: Negative only for a bank transfer that leaves the gateway.}
       booked_at: {$ref: Time}

@@ -71,6 +71,7 @@ schemas:
     type: object
     properties:
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
       refund_reason: {$ref: RefundReason}
       metadata: {$ref: Metadata}
   FullRefund:
@@ -81,7 +82,10 @@ schemas:
       status: {type: string, enum: [pending, succeeded, failed], description: Failed if any of its refunds did. The others stand.}
       checkout: {$ref: Id}
       seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
       amount: {type: integer, format: int64, description: Of its refunds together. It is 0 if nothing remained.}
+      funding: {type: array, items: {$ref: FundingShare}}
+      card_amount: {$ref: CardAmount}
       created_at: {$ref: Time}
       refund_reason: {$ref: RefundReason}
       metadata: {$ref: Metadata}

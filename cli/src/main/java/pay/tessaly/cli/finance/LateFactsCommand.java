@@ -1,8 +1,12 @@
 package pay.tessaly.cli.finance;
 
 import java.util.concurrent.Callable;
+import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
+import pay.tessaly.client.Paths;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "late-facts",
@@ -15,6 +19,7 @@ public final class LateFactsCommand extends RemoteCommand implements Callable<In
                 "/v1/late-facts",
                 "late_facts",
                 "booked_at",
+                "id",
                 "type",
                 "gateway_operation",
                 "currency",
@@ -22,5 +27,25 @@ public final class LateFactsCommand extends RemoteCommand implements Callable<In
                 "seller",
                 "checkout");
         return 0;
+    }
+
+    @Command(
+            description =
+                    "Move all or part of a chargeback's cost from its seller to the platform. A won dispute undoes that.",
+            footer = {"", "Example: tpay late-facts allocate f2-17 --fee 1000 --tax 800 --platform-share 9000"})
+    void allocate(
+            @Parameters(paramLabel = "ID", description = "The chargeback's id in the list.") String id,
+            @Option(names = "--fee", paramLabel = "MINOR_UNITS", description = "The fee that goes back.") long fee,
+            @Option(names = "--tax", paramLabel = "MINOR_UNITS", description = "The tax that goes back.") long tax,
+            @Option(
+                            names = "--platform-share",
+                            paramLabel = "MINOR_UNITS",
+                            description = "What the platform bears beside them.")
+                    long platformShare)
+            throws InterruptedException {
+        output.object(remote().call(
+                        "PUT",
+                        Paths.path("/v1/late-facts/{}/allocation", id),
+                        Remote.fields("fee", fee, "tax", tax, "platform_share", platformShare)));
     }
 }

@@ -4,6 +4,7 @@ import static pay.tessaly.cli.remote.Remote.fields;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import pay.tessaly.cli.remote.Money;
 import pay.tessaly.client.LegTerms;
 import pay.tessaly.client.Order;
 import pay.tessaly.client.Paths;
+import pay.tessaly.client.RefundTerms;
 import pay.tessaly.client.Wait;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -59,18 +61,20 @@ public final class CheckoutCommands extends PaymentCommand {
 
         @Option(
                 names = "--token",
-                required = true,
                 paramLabel = "TOKEN",
-                description = "The gateway's token for the card. The simulated gateway takes any.")
-        private String token;
+                description =
+                        "The gateway's token for the card, unless --funding pays for everything. The simulated gateway takes any.")
+        private String token = "";
 
         @Option(
                 names = "--leg",
-                required = true,
                 converter = LegParser.class,
                 paramLabel = "SELLER:AMOUNT[:FEE[:TAX]]",
                 description = "One for each seller, in minor units. The amount includes the tax.")
-        private List<Order.Leg> legs;
+        private List<Order.Leg> legs = new ArrayList<>();
+
+        @Mixin
+        private FundingOptions funding;
 
         @Option(names = "--manual", description = "Only authorize, until `checkout capture`.")
         private boolean manual;
@@ -119,7 +123,7 @@ public final class CheckoutCommands extends PaymentCommand {
         }
 
         Order order() {
-            Order order = new Order(shopper, currency, token, PayableTerms.apply(payable, legs))
+            Order order = new Order(shopper, currency, token, funding.addTo(PayableTerms.apply(payable, legs)))
                     .withTimeout(Duration.ofSeconds(timeoutS))
                     .withMetadata(metadata);
             return withChallenge(manual ? order.withManualCapture() : order);
@@ -165,7 +169,11 @@ public final class CheckoutCommands extends PaymentCommand {
 
     /** One leg, and how much of it. */
     static final class Shipment {
-        @Option(names = "--seller", required = true, paramLabel = "ID", description = ONE_LEG)
+        @Option(
+                names = {"--seller", "--platform"},
+                required = true,
+                paramLabel = "ID",
+                description = ONE_LEG)
         private String seller;
 
         @Option(names = "--amount", paramLabel = "MINOR_UNITS", description = "Default: all of the leg.")
@@ -206,7 +214,12 @@ public final class CheckoutCommands extends PaymentCommand {
     @Command(description = "Undo a checkout that hasn't completed, or drop one seller's leg.")
     void cancel(
             @Parameters(paramLabel = "ID", description = ID) String id,
-            @Option(names = "--seller", paramLabel = "ID", description = ONE_LEG) @Nullable String seller,
+            @Option(
+                            names = {"--seller", "--platform"},
+                            paramLabel = "ID",
+                            description = ONE_LEG)
+                    @Nullable
+                    String seller,
             @Mixin Patience patience)
             throws InterruptedException {
         if (seller != null) {
@@ -216,19 +229,42 @@ public final class CheckoutCommands extends PaymentCommand {
         expect(remote().callAndWait("POST", Paths.checkout(id), "/cancel", "", patience.afterWrite()), "compensated");
     }
 
+    /** How much goes back, and who bears it. */
+    static final class RefundAmounts {
+        @Option(names = "--amount", required = true, paramLabel = "MINOR_UNITS", description = Money.MINOR_UNITS)
+        private long amount;
+
+        @Option(names = "--fee", paramLabel = "MINOR_UNITS", description = "The fee that goes back. Default: pro rata.")
+        private @Nullable Long fee;
+
+        @Option(names = "--tax", paramLabel = "MINOR_UNITS", description = "The tax that goes back. Default: pro rata.")
+        private @Nullable Long tax;
+
+        @Option(
+                names = "--platform-share",
+                paramLabel = "MINOR_UNITS",
+                description = "What the platform bears in the seller's place.")
+        private long platformShare;
+    }
+
     @Command(
             description = "Give back all or part of one seller's leg.",
             footer = {"", "Example: tpay checkout refund order-1 refund-1 --seller s-17 --amount 1300"})
     void refund(
             @Parameters(paramLabel = "CHECKOUT", description = ID) String checkout,
             @Parameters(paramLabel = "ID", description = "An id for this refund.") String id,
-            @Option(names = "--seller", required = true, paramLabel = "ID", description = "Whose leg.") String seller,
-            @Option(names = "--amount", required = true, paramLabel = "MINOR_UNITS", description = Money.MINOR_UNITS)
-                    long amount,
+            @Option(
+                            names = {"--seller", "--platform"},
+                            required = true,
+                            paramLabel = "ID",
+                            description = "Whose leg.")
+                    String seller,
+            @Mixin RefundAmounts amounts,
             @Mixin RefundNoteOptions note,
             @Mixin Patience patience)
             throws InterruptedException {
-        String body = note.toJson(fields("seller", seller, "amount", amount));
+        String body = note.toJson(
+                new RefundTerms(amounts.amount, amounts.fee, amounts.tax, amounts.platformShare).fieldsFor(seller));
         expect(remote().callAndWait("PUT", Paths.refund(checkout, id), "", body, patience.afterWrite()), "succeeded");
     }
 
@@ -239,7 +275,11 @@ public final class CheckoutCommands extends PaymentCommand {
     void refundAll(
             @Parameters(paramLabel = "CHECKOUT", description = ID) String checkout,
             @Parameters(paramLabel = "ID", description = "An id for this refund.") String id,
-            @Option(names = "--seller", paramLabel = "ID", description = "Only this seller's leg.") @Nullable
+            @Option(
+                            names = {"--seller", "--platform"},
+                            paramLabel = "ID",
+                            description = "Only this seller's leg.")
+                    @Nullable
                     String seller,
             @Mixin RefundNoteOptions note,
             @Mixin Patience patience)
@@ -260,6 +300,7 @@ public final class CheckoutCommands extends PaymentCommand {
                 "status",
                 "failed_late",
                 "seller",
+                "platform",
                 "amount",
                 "key",
                 "refund_reason",
@@ -316,6 +357,7 @@ public final class CheckoutCommands extends PaymentCommand {
                 "id",
                 "kind",
                 "seller",
+                "platform",
                 "refund",
                 "gateway_operation");
     }

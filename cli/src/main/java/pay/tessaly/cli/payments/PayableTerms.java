@@ -16,11 +16,11 @@ final class PayableTerms {
     /** A mistyped seller is refused, since the leg that was meant would be payable at once. */
     static List<Order.Leg> apply(Map<String, String> bySeller, List<Order.Leg> legs) {
         for (String seller : bySeller.keySet()) {
-            if (legs.stream().noneMatch(leg -> leg.seller().equals(seller))) {
+            if (legs.stream().noneMatch(leg -> leg.name().equals(seller))) {
                 throw CommandFailure.misuse("--payable names " + seller + ", who has no --leg");
             }
         }
-        return legs.stream().map(leg -> apply(bySeller.get(leg.seller()), leg)).toList();
+        return legs.stream().map(leg -> apply(bySeller.get(leg.name()), leg)).toList();
     }
 
     private static Order.Leg apply(@Nullable String terms, Order.Leg leg) {

@@ -55,7 +55,9 @@ abstract class PaymentCommand extends RemoteCommand {
         output.object(checkout);
         String status = checkout.path("legs")
                 .valueStream()
-                .filter(leg -> leg.path("seller").asString().equals(seller))
+                .filter(leg -> leg.path(leg.has("platform") ? "platform" : "seller")
+                        .asString()
+                        .equals(seller))
                 .findFirst()
                 .orElseThrow()
                 .path("status")

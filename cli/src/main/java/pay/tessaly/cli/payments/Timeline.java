@@ -29,6 +29,7 @@ record Timeline(Output output) {
                 checkout.path("operations"),
                 "kind",
                 "seller",
+                "platform",
                 "amount",
                 "status",
                 "failed_late",

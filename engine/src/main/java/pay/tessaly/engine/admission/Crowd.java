@@ -21,14 +21,14 @@ public final class Crowd {
 
     /** Those that a pass brings at once. */
     public static int capturesOf(Order order) {
-        return order.manualCapture() ? 0 : order.legCount();
+        return order.manualCapture() ? 0 : order.captureCount();
     }
 
     /** The same, with those that its client has asked for since. A leg that was canceled counts too. */
     public static int capturesOf(Checkout checkout) {
         Order order = checkout.order();
         if (!checkout.awaitsCaptureRequest()) {
-            return order.legCount();
+            return order.captureCount();
         }
         return checkout.perLeg() == null
                 ? 0

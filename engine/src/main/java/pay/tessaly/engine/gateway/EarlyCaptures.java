@@ -53,7 +53,9 @@ public final class EarlyCaptures {
         List<InFlightCall> captures = new ArrayList<>(legs);
         long wallMs = dispatcher.loop().wallMs();
         for (int leg = 0; leg < legs; leg++) {
-            captures.add(dispatcher.startEarlyCapture(checkout.steps().firstCapture(leg, hold, wallMs)));
+            if (checkout.order().needsCard(leg)) {
+                captures.add(dispatcher.startEarlyCapture(checkout.steps().firstCapture(leg, hold, wallMs)));
+            }
         }
         authorization.earlyCaptures = captures;
     }

@@ -33,7 +33,7 @@ final class HoldSearch {
                         checkout.key(),
                         "",
                         checkout.gateway(),
-                        checkout.order().total(),
+                        checkout.order().cardTotal(),
                         checkout.order().currency(),
                         "");
     }

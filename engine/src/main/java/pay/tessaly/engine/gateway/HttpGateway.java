@@ -16,6 +16,7 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import tools.jackson.core.JacksonException;
@@ -137,7 +138,8 @@ public final class HttpGateway implements Gateway {
             case CAPTURE -> {
                 json.writeStringProperty("authorization", call.subject())
                         .writeObjectPropertyStart("metadata")
-                        .writeStringProperty("seller", ref.part());
+                        .writeStringProperty("seller", Party.nameOf(ref.part()));
+                Json.optional(json, "platform", Party.isPlatform(ref.part()) ? Party.nameOf(ref.part()) : "");
                 Json.optional(json, "reason", call.isPerLeg() ? call.reason() : "");
                 json.writeEndObject();
             }

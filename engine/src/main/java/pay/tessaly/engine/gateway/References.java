@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.OperationRef;
 
 /** The gateway's reference and idempotency key for an operation: {@code cluster:kind:owner:part:attempt}. */
@@ -54,7 +55,10 @@ public record References(String cluster) {
         String owner = reference.substring(kindAt + 2, partAt - 1);
         String part = reference.substring(partAt, attemptAt - 1);
         int attempt = attemptIn(reference, attemptAt);
-        return kind >= 0 && attempt >= 0 && Ids.isValid(owner) && (part.isEmpty() || Ids.isValid(part))
+        return kind >= 0
+                        && attempt >= 0
+                        && Ids.isValid(owner)
+                        && (part.isEmpty() || Ids.isValid(Party.isPlatform(part) ? Party.nameOf(part) : part))
                 ? new OperationRef(OperationRef.Kind.ALL.get(kind), owner, part, attempt)
                 : null;
     }

@@ -61,6 +61,9 @@ final class SpareHold {
                     () -> voidedMs = dispatcher.loop().nowMs());
         } else if (checkout.order().manualCapture() || leg == checkout.order().legCount()) {
             released = true;
+        } else if (!checkout.order().needsCard(leg)) {
+            nextLeg();
+            proceed(checkout);
         } else if (checkout.isFinal()) {
             lookForCapture(checkout);
         }

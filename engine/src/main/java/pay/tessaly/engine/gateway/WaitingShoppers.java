@@ -346,7 +346,7 @@ public final class WaitingShoppers {
         Order order = checkout.order();
         OperationRef ref = Challenges.authorizationOf(checkout);
         return new Wait(
-                new GatewayCall(ref, checkout.gateway(), 0, order.total(), order.currency(), "", GatewayCall.PLAIN),
+                new GatewayCall(ref, checkout.gateway(), 0, order.cardTotal(), order.currency(), "", GatewayCall.PLAIN),
                 challenge);
     }
 

@@ -10,6 +10,7 @@ import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PerLeg;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 
@@ -83,8 +84,7 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
         if (orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 && checkout.order().legs().stream()
                         .map(Order.Leg::seller)
-                        .filter(seller ->
-                                asked.seller().isEmpty() || asked.seller().equals(seller))
+                        .filter(seller -> asked.seller().isEmpty() || Party.isCalled(seller, asked.seller()))
                         .anyMatch(seller -> isBeingCaptured(checkout, seller))) {
             return untilCaptured(checkout);
         }

@@ -123,7 +123,7 @@ final class RecordSearch {
             traces.add(hold.trace(authorization));
         } else if (holds().findAny().isPresent()) {
             // It turned up after its key was given up, and was released.
-            traces.add(new Trace(authorization, "", Trace.Status.DECLINED, order.total(), "", ""));
+            traces.add(new Trace(authorization, "", Trace.Status.DECLINED, order.cardTotal(), "", ""));
         }
         String holdId = hold == null ? knownHold() : hold.id();
         add(ref(Kind.VOID, "", 1), each -> each.parent().equals(holdId), traces);
@@ -131,7 +131,7 @@ final class RecordSearch {
             Optional<GatewayOperation> capture = add(
                     ref(Kind.CAPTURE, leg.seller(), 1),
                     each -> each.parent().equals(holdId)
-                            && (each.amount() == leg.split().amount() || LegTerms.ofLabel(each.reason()) != null),
+                            && (each.amount() == leg.card() || LegTerms.ofLabel(each.reason()) != null),
                     traces);
             capture.ifPresent(parent -> reversals(leg.seller())
                     .forEach(ref -> add(
@@ -175,7 +175,7 @@ final class RecordSearch {
 
     private Stream<GatewayOperation> holds() {
         return shown(ref(Kind.AUTHORIZATION, "", 1)).stream()
-                .filter(each -> each.isFor(order.total(), order.currency()));
+                .filter(each -> each.isFor(order.cardTotal(), order.currency()));
     }
 
     private List<GatewayOperation> shown(OperationRef ref) {

@@ -158,17 +158,30 @@ public final class Recovery implements Calls {
             when doubted != null && doubted.count() > MAX_DOUBTED && sagas.find(resent.subject()) == null ->
                 Answer.overloaded("the cluster was restored, and too many checkouts wait to be looked up");
             case CheckoutCommand.OfRestore(RestorationCommand.BookRefund refund) -> refusal(refund);
+            case CheckoutCommand.OfRestore(RestorationCommand.RefundToSources refund)
+            when isFunded(refund.subject()) -> refusalUnlessKnown(refund.subject());
+            case CheckoutCommand.OfRestore(RestorationCommand.RefundAllToSources refund) ->
+                refusalUnlessKnown(refund.subject());
             case CheckoutCommand.OfRestore _ -> refusalInStandby();
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
                 refusal(
                         id,
                         checkout -> action == CheckoutCommand.Action.CAPTURE
                                 && checkout.perLeg() == null
-                                && checkout.awaitsCaptureRequest());
-            case CheckoutCommand.CaptureLeg leg -> refusal(leg.id(), checkout -> checkout.awaitsCallOn(leg.seller()));
+                                && checkout.awaitsCaptureRequest()
+                                && checkout.order().needsCard());
+            case CheckoutCommand.CaptureLeg leg ->
+                refusal(
+                        leg.id(),
+                        checkout -> checkout.awaitsCallOn(leg.seller())
+                                && checkout.order().needsCard(checkout.order().legOf(leg.seller())));
             case CheckoutCommand.CancelLeg leg -> refusalUnlessKnown(leg.id());
             default -> null;
         };
+    }
+
+    private boolean isFunded(String id) {
+        return sagas.find(id) instanceof Checkout checkout && checkout.order().hasFunding();
     }
 
     private @Nullable Answer refusal(RestorationCommand.BookRefund refund) {
@@ -190,7 +203,7 @@ public final class Recovery implements Calls {
         return refusal(id, _ -> false);
     }
 
-    /** A new capture may be of a leg whose cancel has yet to be sent again. */
+    /** A new capture may be of a leg whose cancel has yet to be sent again. One with no call can't be told from a new one. */
     private @Nullable Answer refusal(String id, Predicate<Checkout> isNewCapture) {
         if (stage() == RecoveryStage.STANDBY) {
             return refusalInStandby();

@@ -52,7 +52,7 @@ public record OneOrder(Shop shop, Connection connection, String order) {
     }
 
     private void checkOut() throws TessalyException, InterruptedException, IOException {
-        List<Parcel> cart = List.of(new Parcel(BOOKS, 4000), new Parcel(MUGS, 3000), new Parcel(LAMPS, 5000));
+        List<Parcel> cart = List.of(new Parcel(BOOKS, 4000, 800), new Parcel(MUGS, 3000), new Parcel(LAMPS, 5000));
         Checkout placed = shop.placeOrder(order, "ada", "tok_3ds", cart);
         tell("The shopper orders from three sellers", placed.status(), Checkout.Status.REQUIRES_ACTION, "");
 
@@ -84,6 +84,7 @@ public record OneOrder(Shop shop, Connection connection, String order) {
                                     balances(sent.seller())));
         }
         tell(LAMPS + " is out of stock", shop.outOfStock(order, LAMPS).status(), "canceled", "");
+        tell("The platform charges for shipping", shop.chargeShipping(order).status(), "captured", "");
         Checkout ended = shop.pay().getCheckout(order, Wait.untilFinal(PATIENCE));
         tell("The rest of the hold is released", ended.status(), Checkout.Status.COMPLETED, "");
     }
@@ -94,6 +95,17 @@ public record OneOrder(Shop shop, Connection connection, String order) {
         }
         Refund book = shop.returned(order, "return-1", new Parcel(BOOKS, 1000), "unwanted");
         tell("She returns one book", book.status(), Refund.Status.SUCCEEDED, book.amount() + ", " + balances(BOOKS));
+        tell(
+                "Some of that goes back to the coupon",
+                book.funding().getFirst().source(),
+                "spring-sale",
+                Long.toString(book.funding().getFirst().amount()));
+        Refund late = shop.apologize(order, "complaint-1", BOOKS, 200, "late");
+        tell(
+                "The platform makes up for a delay",
+                late.status(),
+                Refund.Status.SUCCEEDED,
+                late.amount() + ", " + balances(BOOKS));
         FullRefund mugs = shop.returnedAll(order, "return-2", MUGS, "broken");
         tell("The mugs are broken", mugs.status(), Refund.Status.SUCCEEDED, mugs.amount() + ", " + balances(MUGS));
     }

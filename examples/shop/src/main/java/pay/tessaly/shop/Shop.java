@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import pay.tessaly.client.Checkout;
 import pay.tessaly.client.FullRefund;
 import pay.tessaly.client.Funds;
@@ -12,6 +13,7 @@ import pay.tessaly.client.Order;
 import pay.tessaly.client.Payout;
 import pay.tessaly.client.Refund;
 import pay.tessaly.client.RefundNote;
+import pay.tessaly.client.RefundTerms;
 import pay.tessaly.client.Tessaly;
 import pay.tessaly.client.TessalyException;
 import pay.tessaly.client.Wait;
@@ -26,8 +28,21 @@ public record Shop(Tessaly pay) {
     private static final int TAX_PERCENT = 8;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-    /** One seller's goods, in cents before tax. */
-    public record Parcel(String seller, long price) {
+    /** The platform delivers, so this leg is its own. */
+    public static final String SHIPPING = "shipping";
+
+    private static final long SHIPPING_PRICE = 599;
+
+    /**
+     * One seller's goods, in cents before tax.
+     *
+     * @param coupon what the platform's spring sale pays of them. The seller earns as much as without it
+     */
+    public record Parcel(String seller, long price, long coupon) {
+        public Parcel(String seller, long price) {
+            this(seller, price, 0);
+        }
+
         long total() {
             return price + tax();
         }
@@ -37,15 +52,18 @@ public record Shop(Tessaly pay) {
         }
 
         private Order.Leg leg() {
-            return new Order.Leg(seller, total(), price * FEE_PERCENT / 100, tax()).withPayableOnRelease();
+            Order.Leg leg = new Order.Leg(seller, total(), price * FEE_PERCENT / 100, tax()).withPayableOnRelease();
+            return coupon == 0 ? leg : leg.withFunding("spring-sale", coupon);
         }
     }
 
     /** Holds the whole cart on the card. If the checkout has an action, redirect the shopper to it. */
     public Checkout placeOrder(String order, String shopper, String card, List<Parcel> cart)
             throws TessalyException, InterruptedException {
-        Order payment = new Order(
-                        shopper, CURRENCY, card, cart.stream().map(Parcel::leg).toList())
+        List<Order.Leg> legs = Stream.concat(
+                        cart.stream().map(Parcel::leg), Stream.of(Order.Leg.ofPlatform(SHIPPING, SHIPPING_PRICE, 0)))
+                .toList();
+        Order payment = new Order(shopper, CURRENCY, card, legs)
                 .withManualCapture()
                 .withThreeDSecure(URI.create("https://shop.example/orders/" + order))
                 .withMetadata(Map.of("channel", "web"));
@@ -68,6 +86,10 @@ public record Shop(Tessaly pay) {
                 .leg(sent.seller);
     }
 
+    public Checkout.Leg chargeShipping(String order) throws TessalyException, InterruptedException {
+        return pay.captureLeg(order, SHIPPING, Wait.untilFinal(PATIENCE)).leg(SHIPPING);
+    }
+
     public Checkout.Leg outOfStock(String order, String seller) throws TessalyException, InterruptedException {
         return pay.cancelLeg(order, seller, Wait.untilFinal(PATIENCE)).leg(seller);
     }
@@ -81,6 +103,18 @@ public record Shop(Tessaly pay) {
             throws TessalyException, InterruptedException {
         return pay.createRefund(
                 order, ticket, goods.seller, goods.total(), RefundNote.because(why), Wait.untilFinal(PATIENCE));
+    }
+
+    /** For what is the platform's fault, so it costs the seller nothing. */
+    public Refund apologize(String order, String ticket, String seller, long amount, String why)
+            throws TessalyException, InterruptedException {
+        return pay.createRefund(
+                order,
+                ticket,
+                seller,
+                RefundTerms.of(amount).withPlatformShare(amount),
+                RefundNote.because(why),
+                Wait.untilFinal(PATIENCE));
     }
 
     /** Gives back whatever is left of the seller's leg. */

@@ -33,6 +33,7 @@ import pay.tessaly.money.saga.Verdict;
  * </pre>
  *
  * One whose legs end {@link PerLeg one by one} stays HELD until the last is decided, and completes by way of RELEASING.
+ * Where the card pays nothing, a step stays unused and isn't waited for.
  */
 public final class Checkout implements Saga {
     private static final long MANUAL_HOLD_MS = 7 * 24 * 3_600_000L;
@@ -118,7 +119,11 @@ public final class Checkout implements Saga {
         checkout.hasReleasedForm = !context.level().atLeast(FeatureLevel.V0_5);
         checkout.changedAtMs = context.nowMs();
         checkout.deadlineMs = checkout.firstDeadlineMs();
-        checkout.steps.open(Kind.AUTHORIZATION, NO_LEG, context);
+        if (order.needsCard()) {
+            checkout.steps.open(Kind.AUTHORIZATION, NO_LEG, context);
+        } else {
+            checkout.takeTransitions(context);
+        }
         return checkout;
     }
 
@@ -349,11 +354,15 @@ public final class Checkout implements Saga {
         version++;
         hasReleasedForm &= !context.level().atLeast(FeatureLevel.V0_5);
         changedAtMs = Math.max(changedAtMs, context.nowMs());
+        takeTransitions(context);
+    }
+
+    private void takeTransitions(Context context) {
         Phase before;
         do {
             before = phase;
             phase = switch (phase) {
-                case AUTHORIZING -> steps.authorization().hasSucceeded() ? Phase.HELD : phase;
+                case AUTHORIZING -> steps.authorization().hasSucceeded() || !order.needsCard() ? Phase.HELD : phase;
                 case HELD ->
                     steps.perLeg != null
                             ? steps.perLeg.advance(this, context)
@@ -382,11 +391,12 @@ public final class Checkout implements Saga {
 
     void post(EntryKind kind, int leg, Step step, Context context) {
         Order.Leg sold = sold(leg);
-        Split split =
-                step.withheld() == 0 ? sold.split() : Split.whole(sold.split().amount() - step.withheld());
+        boolean isWhole = kind == EntryKind.SALE
+                || (step.withheld() == 0 && sold.funding().isEmpty());
+        Split split = isWhole ? sold.split() : Split.whole(sold.card() - step.withheld());
         unposted++;
         Deferral deferral = kind == EntryKind.SALE ? order.deferral(leg) : null;
-        Funding funding = kind == EntryKind.SALE ? order.funding(leg) : Funding.NONE;
+        Funding funding = kind == EntryKind.SALE ? sold.funding() : Funding.NONE;
         Origin origin = Origin.UNKNOWN.at(gateway());
         context.post(
                 new Entry(
@@ -399,7 +409,8 @@ public final class Checkout implements Saga {
                         step.operation(),
                         deferral,
                         origin,
-                        funding),
+                        funding,
+                        0),
                 this);
     }
 

@@ -5,6 +5,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
@@ -29,6 +30,7 @@ public sealed interface CheckoutCommand extends Command {
     int CAPTURE_LEG = 30;
     int CANCEL_LEG = 31;
     int REFUND_ALL = 60;
+    int ALLOCATE = 61;
     int CHALLENGED = 70;
     int RESUME = 71;
     int PASSED_IN_TIME = 72;
@@ -227,14 +229,23 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    record AskRefund(String checkout, String id, String seller, long amount, RefundNote note)
+    record AskRefund(String checkout, String id, String seller, long amount, Allocation allocation, RefundNote note)
             implements CheckoutCommand, Transfer {
+        private static final int ALLOCATION = 1;
+
+        public AskRefund(String checkout, String id, String seller, long amount, RefundNote note) {
+            this(checkout, id, seller, amount, Allocation.USUAL, note);
+        }
+
         public AskRefund(String checkout, String id, String seller, long amount) {
             this(checkout, id, seller, amount, RefundNote.NONE);
         }
 
         @Override
         public FeatureLevel since() {
+            if (!allocation.isUsual()) {
+                return FeatureLevel.V0_5;
+            }
             return note.hasContent() ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
         }
 
@@ -244,7 +255,10 @@ public sealed interface CheckoutCommand extends Command {
         }
 
         private void write(int tag, Encoder out) {
-            note.write(out.number(tag).text(checkout).text(id).text(seller).number(amount));
+            TaggedFields.writeIfAny(out.number(tag))
+                    .nested(ALLOCATION, allocation.isUsual() ? null : allocation)
+                    .end();
+            note.write(out.text(checkout).text(id).text(seller).number(amount));
         }
 
         @Override
@@ -258,7 +272,16 @@ public sealed interface CheckoutCommand extends Command {
         }
 
         static AskRefund read(Decoder in) {
-            return new AskRefund(in.text(), in.text(), in.text(), in.number(), RefundNote.read(in));
+            TaggedFields fields = TaggedFields.readIfAny(in, ALLOCATION);
+            var usual = new AskRefund(in.text(), in.text(), in.text(), in.number(), RefundNote.read(in));
+            Allocation asked = fields.nested(ALLOCATION, from -> Allocation.read(from, usual.amount));
+            return asked == null
+                    ? usual
+                    : new AskRefund(usual.checkout, usual.id, usual.seller, usual.amount, asked, usual.note);
+        }
+
+        AskRefund of(String party, long gross) {
+            return new AskRefund(checkout, id, party, gross, allocation, note);
         }
     }
 
@@ -271,6 +294,18 @@ public sealed interface CheckoutCommand extends Command {
         @Override
         public void write(Encoder out) {
             asked.write(TRY_REFUND, out);
+        }
+    }
+
+    record Allocate(ChargebackAllocation asked) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_5;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            asked.write(out.number(ALLOCATE));
         }
     }
 
@@ -356,6 +391,7 @@ public sealed interface CheckoutCommand extends Command {
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
             case REFUND_ALL -> new RefundAll(in.text(), in.text(), in.text(), RefundNote.read(in));
+            case ALLOCATE -> new Allocate(ChargebackAllocation.read(in));
             case POSTED -> new Posted(in.count(), in.number());
             case WAKE_DUE, WAKE_URGENT -> new WakeDue(tag == WAKE_URGENT, in.count());
             case PARK -> new Park(in.list(Decoder::text));

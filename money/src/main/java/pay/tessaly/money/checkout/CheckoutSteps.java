@@ -127,7 +127,7 @@ public final class CheckoutSteps implements Encodable {
     Order.Leg sold(int leg) {
         Order.Leg ordered = order.legs().get(leg);
         Split terms = perLeg == null ? null : perLeg.terms(leg);
-        return terms == null ? ordered : new Order.Leg(ordered.seller(), terms);
+        return terms == null ? ordered : ordered.reducedTo(terms);
     }
 
     /** The void ends the challenge, or frees the hold if the shopper has passed meanwhile. */
@@ -141,9 +141,22 @@ public final class CheckoutSteps implements Encodable {
         }
     }
 
+    boolean isPaid(int leg) {
+        return capture(leg).hasSucceeded() || !order.needsCard(leg);
+    }
+
+    /** What is left of the hold. A capture has left it even if it is then refunded. */
+    public long uncaptured() {
+        long left = order.cardTotal();
+        for (int leg = 0; leg < order.legCount(); leg++) {
+            left -= capture(leg).hasSucceeded() ? sold(leg).card() : 0;
+        }
+        return left;
+    }
+
     boolean allCaptured() {
         for (int leg = 0; leg < order.legCount(); leg++) {
-            if (!capture(leg).hasSucceeded()) {
+            if (!isPaid(leg)) {
                 return false;
             }
         }
@@ -204,7 +217,7 @@ public final class CheckoutSteps implements Encodable {
     public GatewayCall firstCapture(int leg, String hold, long sinceMs) {
         Order.Leg sold = order.legs().get(leg);
         var ref = new OperationRef(Kind.CAPTURE, checkout, sold.seller(), 1);
-        return new GatewayCall(ref, gateway, sinceMs, sold.split().amount(), order.currency(), hold, GatewayCall.PLAIN);
+        return new GatewayCall(ref, gateway, sinceMs, sold.card(), order.currency(), hold, GatewayCall.PLAIN);
     }
 
     void forEachOpenCall(Consumer<GatewayCall> action) {
@@ -222,7 +235,7 @@ public final class CheckoutSteps implements Encodable {
             return;
         }
         String seller = leg == NO_LEG ? "" : order.legs().get(leg).seller();
-        long amount = leg == NO_LEG ? order.total() : sold(leg).split().amount();
+        long amount = leg == NO_LEG ? order.cardTotal() : sold(leg).card();
         String subject = kind == Kind.AUTHORIZATION
                 ? order.paymentMethod()
                 : (kind == Kind.REVERSAL ? capture(leg) : authorization()).operation();

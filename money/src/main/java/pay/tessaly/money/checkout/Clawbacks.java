@@ -6,15 +6,19 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /**
@@ -22,7 +26,7 @@ import pay.tessaly.money.saga.Verdict;
  * It reaches the clearing account at once, whatever else is under way, and goes to these in turn:
  *
  * <ol>
- *   <li>The seller, up to what they were credited and haven't refunded. That much can't be refunded any more.
+ *   <li>The seller, up to what the card paid and wasn't refunded. That much can't be refunded any more.
  *   <li>Refunds due, up to the refunds in flight; or all of it, if the leg isn't sold.
  *   <li>A break: the shopper got back more than they paid. It is negative if an undone checkout's shopper got less,
  *       or while a won dispute is ahead of its chargeback.
@@ -111,12 +115,15 @@ public final class Clawbacks {
         }
         balance.capture = fact.capture;
         balance.operation = fact.operation;
-        Split returned = fact.refund.isEmpty()
+        RefundShares returned = fact.refund.isEmpty()
                 ? null
-                : ((Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)))).split();
+                : ((Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)))).shares();
         switch (fact.kind) {
             case CHARGEBACK -> balance.chargedBack += fact.amount;
-            case CHARGEBACK_REVERSAL -> balance.chargedBack -= fact.amount;
+            case CHARGEBACK_REVERSAL -> {
+                balance.chargedBack -= fact.amount;
+                balance.reallocations = balance.reallocations.afterWin(fact.amount);
+            }
             case CAPTURE_FAILURE -> balance.captureFailed = true;
             case REFUND_FAILURE -> {
                 if (returned != null) {
@@ -138,10 +145,11 @@ public final class Clawbacks {
                                     EntryKind.REFUND_RETURNED,
                                     fact.seller,
                                     currency,
-                                    returned,
+                                    returned.split(),
                                     fact.checkout,
                                     fact.refund,
                                     fact.operation)
+                            .shared(returned.funding(), returned.platformShare())
                             .at(checkout.gateway()),
                     null);
         }
@@ -152,6 +160,42 @@ public final class Clawbacks {
                             OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt()));
         }
         return Verdict.OK;
+    }
+
+    /** A chargeback is allocated once. Only what its seller still bears can be moved. */
+    Reply allocate(ChargebackAllocation asked, Context context) {
+        ShardHistory.Item known = refundable.history().find(asked.key());
+        if (known != null) {
+            ChargebackAllocation first = ChargebackAllocation.read(known.value());
+            return first.moved().equals(asked.moved()) ? Reply.of(first) : Verdict.ALREADY_ALLOCATED;
+        }
+        if (!(shard.find(asked.checkout()) instanceof Checkout checkout)
+                || checkout.order().legOf(asked.seller()) < 0) {
+            return Verdict.NOT_FOUND;
+        }
+        int leg = checkout.order().legOf(asked.seller());
+        LegBalance balance = refundable.find(asked.checkout(), asked.seller());
+        Split moved = asked.moved();
+        long borne = Math.min(
+                asked.chargeback(),
+                balance.bySeller - balance.reallocations.posted().amount());
+        Verdict verdict = moved.amount() < 1 || moved.amount() > borne
+                ? Verdict.EXCEEDS_CHARGEBACK
+                : balance.admits(checkout.sold(leg).split(), moved.fee(), moved.tax());
+        if (verdict != Verdict.OK) {
+            return verdict;
+        }
+        balance.reallocations = balance.reallocations.plus(asked);
+        balance.mayBeUneven = true;
+        new Review(checkout, leg, balance, context).run(false);
+        ChargebackAllocation saved = asked.at(context.nowMs());
+        refundable.history().append(Stored.CHARGEBACK_ALLOCATION, saved.key(), saved);
+        return Reply.of(saved);
+    }
+
+    Reply showAllocation(String key) {
+        ShardHistory.Item item = refundable.history().find(key);
+        return item == null ? Verdict.NOT_FOUND : Reply.of(ChargebackAllocation.read(item.value()));
     }
 
     /** The money is due to the shopper again. {@link Compensation} opens the next attempt. */
@@ -171,11 +215,11 @@ public final class Clawbacks {
      * Makes this much of a sold leg refundable, for a refund that the gateway has made already, by taking it off what the
      * seller bears. A {@link #review} must follow the refund's reservation.
      */
-    void makeRoom(Checkout checkout, int leg, long amount, Context context) {
+    void makeRoom(Checkout checkout, int leg, long card, Funding funding, Context context) {
         LegBalance balance =
                 refundable.find(checkout.key(), checkout.order().legs().get(leg).seller());
-        if (amount > balance.refundable(checkout.sold(leg).split())) {
-            new Review(checkout, leg, balance, context).makeRoom(amount);
+        if (!balance.hasRoomFor(checkout.sold(leg), card, funding)) {
+            new Review(checkout, leg, balance, context).makeRoom(card, funding);
         }
     }
 
@@ -261,20 +305,20 @@ public final class Clawbacks {
             boolean isOwn = capture.isOpen()
                     || (capture.isUnused() && !checkout.isFinal())
                     || (capture.hasSucceeded() && capture.operation().equals(balance.capture));
-            long takenBack = balance.takenBack(sold.split());
+            long takenBack = balance.takenBack(sold);
             long held = 0;
             if (isOwn && isSold) {
                 if (context.level().atLeast(FeatureLevel.V0_4)) {
-                    shareWithSeller(sold.split().amount() - balance.refundedByClient());
+                    shareWithSeller(0, Funding.NONE);
                 } else {
                     chargeSeller(
                             Math.min(takenBack - balance.bySeller - balance.unsold, balance.refundable(sold.split())));
                 }
-                held = holdForRefunds(takenBack - balance.bySeller - balance.unsold);
+                held = holdForRefunds(takenBack - balance.bySeller - balance.cardUnsold());
             } else if (isOwn && reversal.hasSucceeded()) {
                 held = reversal.withheld();
             } else if (isOwn) {
-                long amount = sold.split().amount();
+                long amount = sold.card();
                 held = checkout.isFinal() ? amount : Math.min(takenBack, amount);
             }
             if (!isSold && !checkout.isFinal() && !reversal.hasSucceeded()) {
@@ -282,19 +326,23 @@ public final class Clawbacks {
             }
             post(held - balance.held, EntryKind.CLAWBACK_HELD, EntryKind.CLAWBACK_RELEASED);
             balance.held = held;
-            suspend(takenBack - balance.bySeller - balance.unsold - held + Math.min(0, balance.chargedBack));
+            suspend(takenBack - balance.bySeller - balance.cardUnsold() - held + Math.min(0, balance.chargedBack));
             if (balance.mayBeUneven) {
                 evenOut();
             }
             refundable.save(checkout.key(), sold.seller(), balance);
         }
 
-        /** A refund's shares are fixed when it is reserved, and are in proportion only together with all that came before. */
+        /** A refund's shares are fixed when it is reserved, and are in proportion only together with all that came before.
+         * Those that were chosen stand as they are, unless the sale was never paid for. */
         private void evenOut() {
             Split whole = sold.split();
             Split given = balance.refunded;
-            long fee = ProRata.shortfall(whole.fee(), whole.amount(), given.fee(), given.amount()) - balance.evenedFee;
-            long tax = ProRata.shortfall(whole.tax(), whole.amount(), given.tax(), given.amount()) - balance.evenedTax;
+            boolean stand = balance.isAllocated() && !balance.captureFailed;
+            long fee = (stand ? 0 : ProRata.shortfall(whole.fee(), whole.amount(), given.fee(), given.amount()))
+                    - balance.evenedFee;
+            long tax = (stand ? 0 : ProRata.shortfall(whole.tax(), whole.amount(), given.tax(), given.amount()))
+                    - balance.evenedTax;
             if ((fee != 0 || tax != 0) && refundsInFlight().isEmpty()) {
                 postRounding(EntryKind.ROUNDING_KEPT, Math.max(0, -fee), Math.max(0, -tax));
                 postRounding(EntryKind.ROUNDING_RETURNED, Math.max(0, fee), Math.max(0, tax));
@@ -304,45 +352,71 @@ public final class Clawbacks {
         }
 
         private void postRounding(EntryKind kind, long fee, long tax) {
-            if (fee + tax > 0) {
-                post(kind, new Split(fee + tax, fee, tax), "");
+            postIfAny(kind, new Split(fee + tax, fee, tax));
+        }
+
+        private void postIfAny(EntryKind kind, Split split) {
+            if (split.amount() > 0) {
+                post(kind, split, Funding.NONE, "");
             }
         }
 
-        void makeRoom(long amount) {
-            shareWithSeller(Math.max(0, sold.split().amount() - balance.refundedByClient() - amount));
+        void makeRoom(long card, Funding funding) {
+            shareWithSeller(card, funding);
             refundable.save(checkout.key(), sold.seller(), balance);
         }
 
         /**
-         * A seller bears a chargeback whole. A sale that was never paid for gives its fee and tax back too, and leaves
-         * nothing for a chargeback to take.
+         * A seller bears a chargeback whole, unless finance has moved it. A sale that was never paid for gives its fee, tax and
+         * funding back too, and leaves nothing for a chargeback to take.
+         *
+         * @param sparedCard with {@code spared}, what is to stay refundable
          */
-        private void shareWithSeller(long unrefunded) {
-            unsell((balance.captureFailed ? unrefunded : 0) - balance.unsold);
-            chargeBack((balance.captureFailed ? 0 : Math.min(balance.disputed(), unrefunded)) - balance.bySeller);
+        private void shareWithSeller(long sparedCard, Funding spared) {
+            long card = balance.cardUnrefunded(sold);
+            card = sparedCard == 0 ? card : Math.max(0, card - sparedCard);
+            Funding funding =
+                    balance.captureFailed ? sold.funding().beyond(balance.fundingRefunded.plus(spared)) : Funding.NONE;
+            long moreCard = (balance.captureFailed ? card : 0) - balance.cardUnsold();
+            long bySeller = balance.captureFailed ? 0 : Math.min(balance.disputed(), card);
+            Split movedBefore = balance.reallocations.posted();
+            balance.reallocations = balance.reallocations.postedUpTo(Math.max(0, bySeller));
+            postIfAny(EntryKind.REALLOCATION_REVERSED, movedBefore.beyond(balance.reallocations.posted()));
+            unsell(Math.max(0, moreCard), funding.beyond(balance.fundingUnsold));
+            resell(Math.max(0, -moreCard), balance.fundingUnsold.beyond(funding));
+            chargeBack(bySeller - balance.bySeller);
+            postIfAny(
+                    EntryKind.CHARGEBACK_REALLOCATED,
+                    balance.reallocations.posted().beyond(movedBefore));
         }
 
         /** The rule of release 0.3, which left with the seller what they bore before the capture failed. */
         private void chargeSeller(long more) {
             if (balance.captureFailed && more > 0) {
-                unsell(more);
+                unsell(more, Funding.NONE);
             } else {
                 chargeBack(more);
             }
         }
 
-        private void unsell(long more) {
-            if (more > 0) {
-                Split share = ProRata.next(sold.split(), balance.refunded, more);
+        private void unsell(long card, Funding funding) {
+            if (card + funding.total() > 0) {
+                Split share = balance.nextSplit(sold.split(), card + funding.total());
                 balance.refunded = balance.refunded.plus(share);
-                post(EntryKind.CAPTURE_FAILED, share);
-            } else if (more < 0) {
-                Split share = balance.refunded.share(-more);
-                balance.refunded = balance.refunded.minus(share);
-                post(EntryKind.REFUND_RETURNED, share);
+                balance.unsold += share.amount();
+                balance.fundingUnsold = balance.fundingUnsold.plus(funding);
+                post(EntryKind.CAPTURE_FAILED, share, funding, balance.operation);
             }
-            balance.unsold += more;
+        }
+
+        private void resell(long card, Funding funding) {
+            if (card + funding.total() > 0) {
+                Split share = balance.refunded.share(card + funding.total());
+                balance.refunded = balance.refunded.minus(share);
+                balance.unsold -= share.amount();
+                balance.fundingUnsold = balance.fundingUnsold.beyond(funding);
+                post(EntryKind.REFUND_RETURNED, share, funding, balance.operation);
+            }
         }
 
         private void chargeBack(long more) {
@@ -358,7 +432,7 @@ public final class Clawbacks {
             List<Refund> inFlight = refundsInFlight();
             if (context.level().atLeast(FeatureLevel.V0_4)) {
                 for (Refund refund : inFlight) {
-                    refund.step().withhold(rest > 0 ? refund.split().amount() : 0);
+                    refund.step().withhold(rest > 0 ? refund.shares().card() : 0);
                     if (rest > 0) {
                         refund.forEachOpenCall(call -> context.effects().outdated(call.ref()));
                     }
@@ -367,7 +441,7 @@ public final class Clawbacks {
             return Math.min(
                     rest,
                     inFlight.stream()
-                            .mapToLong(refund -> refund.split().amount())
+                            .mapToLong(refund -> refund.shares().card())
                             .sum());
         }
 
@@ -414,17 +488,14 @@ public final class Clawbacks {
 
         private void post(long change, EntryKind ifMore, EntryKind ifLess) {
             if (change != 0) {
-                post(change > 0 ? ifMore : ifLess, Split.whole(Math.abs(change)));
+                post(change > 0 ? ifMore : ifLess, Split.whole(Math.abs(change)), Funding.NONE, balance.operation);
             }
         }
 
-        private void post(EntryKind kind, Split split) {
-            post(kind, split, balance.operation);
-        }
-
-        private void post(EntryKind kind, Split split, String operation) {
+        private void post(EntryKind kind, Split split, Funding funding, String operation) {
             context.post(
                     new Entry(kind, sold.seller(), checkout.order().currency(), split, checkout.key(), "", operation)
+                            .shared(funding, 0)
                             .at(checkout.gateway()),
                     null);
         }

@@ -24,7 +24,10 @@ final class Compensation {
         }
         boolean looksForCaptures = checkout.capturesInDoubt && checkout.mayCaptureEarly(context.level());
         for (int leg = 0; leg < checkout.order().legCount(); leg++) {
-            if (steps.capture(leg).isUnused() && steps.voiding().hasSucceeded() && looksForCaptures) {
+            if (steps.capture(leg).isUnused()
+                    && steps.voiding().hasSucceeded()
+                    && looksForCaptures
+                    && checkout.order().needsCard(leg)) {
                 steps.open(Kind.CAPTURE, leg, checkout.createdAtMs, context);
             }
             Step reversal = steps.reversal(leg);
@@ -52,7 +55,6 @@ final class Compensation {
     }
 
     static boolean isReversalDue(Checkout checkout, int leg) {
-        return checkout.steps.reversal(leg).withheldNext()
-                < checkout.sold(leg).split().amount();
+        return checkout.steps.reversal(leg).withheldNext() < checkout.sold(leg).card();
     }
 }

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.Party;
 
 /**
  * A refund of all that remained of an order, or of one seller's leg. It only names its parts, which are ordinary refunds
@@ -42,7 +43,7 @@ public record FullRefund(String seller, long createdAtMs, RefundNote note, List<
                 order.legs().stream().map(Order.Leg::seller).sorted().toList();
         SortedMap<String, String> ids = new TreeMap<>();
         for (String seller : sellers) {
-            if (asked.seller().isEmpty() || asked.seller().equals(seller)) {
+            if (asked.seller().isEmpty() || Party.isCalled(seller, asked.seller())) {
                 ids.put(seller, asked.id() + ".all-" + (sellers.indexOf(seller) + 1));
             }
         }

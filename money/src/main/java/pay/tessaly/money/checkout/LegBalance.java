@@ -1,14 +1,25 @@
 package pay.tessaly.money.checkout;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.TaggedFields;
+import pay.tessaly.money.journal.Funding;
+import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Verdict;
 
 /** What has left one leg since its capture. Only a leg with a refund or a late fact has one on record. */
 public final class LegBalance implements Encodable {
+    private static final int FUNDING_REFUNDED = 1;
+    private static final int FUNDING_UNSOLD = 2;
+    private static final int ALLOCATED_REFUNDS = 3;
+    private static final int REALLOCATIONS = 4;
+
     /** What the check of an upgrade from release 0.2 reads of a record. */
     public record Totals(
             Split refunded,
@@ -50,7 +61,7 @@ public final class LegBalance implements Encodable {
     /** The refund that compensation made, if it failed after succeeding. */
     long reversalReturned;
 
-    // Who bears what the gateway took back. These four add up to it.
+    // Who bears what the gateway took back. These four add up to it, with the sources' part of what is unsold left out.
     long bySeller;
     long unsold;
     long held;
@@ -72,13 +83,88 @@ public final class LegBalance implements Encodable {
     long evenedFee;
     long evenedTax;
 
+    // The sources' parts of {@link #refunded}: that of a client's refunds, and that of {@link #unsold}.
+    Funding fundingRefunded = Funding.NONE;
+    Funding fundingUnsold = Funding.NONE;
+
+    /** How many of the refunds have an {@link Allocation}. */
+    int allocatedRefunds;
+
+    Reallocations reallocations = Reallocations.NONE;
+
     long refundable(Split leg) {
         return leg.amount() - refunded.amount() - bySeller;
     }
 
-    void giveBack(Split share, FeatureLevel level) {
+    /** What the card has paid, less a client's refunds to it. */
+    long cardUnrefunded(Order.Leg leg) {
+        return leg.card() - (refundedByClient() - fundingRefunded.total());
+    }
+
+    long cardUnsold() {
+        return unsold - fundingUnsold.total();
+    }
+
+    /** Whether the card and each source can still get this much back. */
+    boolean hasRoomFor(Order.Leg leg, long card, Funding funding) {
+        return card <= cardUnrefunded(leg) - cardUnsold() - bySeller
+                && funding.plus(fundingRefunded)
+                        .plus(fundingUnsold)
+                        .beyond(leg.funding())
+                        .isEmpty();
+    }
+
+    /** The sources' part of the next refund. What a chargeback has taken counts as if the card hadn't paid it. */
+    Funding nextFunding(Order.Leg leg, long amount) {
+        return leg.funding().next(leg.card() - bySeller, fundingRefunded, leg.card() - cardUnrefunded(leg), amount);
+    }
+
+    /**
+     * The usual fee and tax of the next amount that goes back. It keeps the leg's totals in proportion, unless a client has set
+     * them otherwise: catching up would undo that. It is then in proportion to what is left.
+     */
+    Split nextSplit(Split leg, long amount) {
+        if (!isAllocated()) {
+            return ProRata.next(leg, refunded, amount);
+        }
+        long unrefunded = leg.amount() - refunded.amount();
+        long fee = ProRata.scale(Math.max(0, leg.fee() - refunded.fee()), amount, unrefunded);
+        long tax = ProRata.scale(Math.max(0, leg.tax() - refunded.tax()), amount, unrefunded);
+        tax = Math.min(Math.min(tax, taxLeft(leg)), amount);
+        return new Split(amount, Math.min(Math.min(fee, feeLeft(leg)), amount - tax), tax);
+    }
+
+    /** Whether a client or finance has said who bears something that still stands. */
+    boolean isAllocated() {
+        return allocatedRefunds > 0 || !reallocations.standing().isEmpty();
+    }
+
+    long feeLeft(Split leg) {
+        return Math.max(0, leg.fee() - refunded.fee() - reallocations.total().fee());
+    }
+
+    long taxLeft(Split leg) {
+        return Math.max(0, leg.tax() - refunded.tax() - reallocations.total().tax());
+    }
+
+    /** Whether this much fee and tax can still be given back. */
+    Verdict admits(Split leg, long fee, long tax) {
+        return fee > feeLeft(leg) ? Verdict.EXCEEDS_FEE : tax > taxLeft(leg) ? Verdict.EXCEEDS_TAX : Verdict.OK;
+    }
+
+    void take(RefundShares shares) {
+        refunded = refunded.plus(shares.split());
+        fundingRefunded = fundingRefunded.plus(shares.funding());
+        allocatedRefunds += shares.isAllocated() ? 1 : 0;
+        mayBeUneven |= shares.isAllocated();
+    }
+
+    void giveBack(RefundShares shares, FeatureLevel level) {
         mayBeUneven |= level.atLeast(FeatureLevel.V0_4);
-        addToRefunded(-share.amount(), -share.fee(), -share.tax());
+        addToRefunded(
+                -shares.split().amount(), -shares.split().fee(), -shares.split().tax());
+        fundingRefunded = fundingRefunded.beyond(shares.funding());
+        allocatedRefunds -= shares.isAllocated() ? 1 : 0;
     }
 
     /**
@@ -105,14 +191,18 @@ public final class LegBalance implements Encodable {
         return Math.max(0, chargedBack);
     }
 
-    long takenBack(Split leg) {
-        return disputed() + (captureFailed ? leg.amount() : 0) - reversalReturned;
+    long takenBack(Order.Leg leg) {
+        return disputed() + (captureFailed ? leg.card() : 0) - reversalReturned;
     }
 
     @Override
     public void write(Encoder out) {
         refunded.write(out);
-        if (!capture.isEmpty() || mayBeUneven) {
+        boolean hasFields = !fundingRefunded.isEmpty()
+                || !fundingUnsold.isEmpty()
+                || allocatedRefunds > 0
+                || !reallocations.isEmpty();
+        if (!capture.isEmpty() || mayBeUneven || hasFields) {
             out.text(capture)
                     .text(operation)
                     .number(chargedBack)
@@ -120,9 +210,15 @@ public final class LegBalance implements Encodable {
                     .number(reversalReturned);
             out.number(bySeller).number(unsold).number(held).number(excess).number(breakNumber);
         }
-        if (corrected || mayBeUneven) {
+        if (corrected || mayBeUneven || hasFields) {
             out.flag(corrected).list(furtherBreaks, (each, to) -> to.number(each));
             out.flag(mayBeUneven).number(evenedFee).number(evenedTax);
+            TaggedFields.writeIfAny(out)
+                    .nested(FUNDING_REFUNDED, fundingRefunded.orNull())
+                    .nested(FUNDING_UNSOLD, fundingUnsold.orNull())
+                    .number(ALLOCATED_REFUNDS, allocatedRefunds)
+                    .nested(REALLOCATIONS, reallocations.isEmpty() ? null : reallocations)
+                    .end();
         }
     }
 
@@ -148,6 +244,12 @@ public final class LegBalance implements Encodable {
             balance.mayBeUneven = in.flag();
             balance.evenedFee = in.number();
             balance.evenedTax = in.number();
+            TaggedFields fields = TaggedFields.readIfAny(in, REALLOCATIONS);
+            balance.fundingRefunded = Funding.in(fields, FUNDING_REFUNDED);
+            balance.fundingUnsold = Funding.in(fields, FUNDING_UNSOLD);
+            balance.allocatedRefunds = fields.count(ALLOCATED_REFUNDS);
+            balance.reallocations =
+                    requireNonNullElse(fields.nested(REALLOCATIONS, Reallocations::read), Reallocations.NONE);
         }
         return balance;
     }

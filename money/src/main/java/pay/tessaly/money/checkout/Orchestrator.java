@@ -130,7 +130,8 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.AskRefund asked -> refunding.ask(asked, true, context);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund asked) -> refunding.ask(asked, false, context);
             case CheckoutCommand.OfRestore(RestorationCommand asked) -> restoration.apply(asked, context);
-            case CheckoutCommand.RefundAll asked -> refunding.askAll(asked, context);
+            case CheckoutCommand.RefundAll asked -> refunding.askAll(asked, true, context);
+            case CheckoutCommand.Allocate(ChargebackAllocation asked) -> clawbacks.allocate(asked, context);
         };
     }
 
@@ -196,7 +197,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
                 outcome,
                 requireNonNull(checkout.steps().find(kind, leg)),
                 checkout.order().currency(),
-                checkout.sold(leg).split().amount(),
+                checkout.sold(leg).card(),
                 nowMs);
     }
 
@@ -447,6 +448,9 @@ public final class Orchestrator implements SagaStateMachine, Part {
 
     @Override
     public Reply show(String key) {
+        if (ChargebackAllocation.isKey(key)) {
+            return clawbacks.showAllocation(key);
+        }
         return FullRefund.isKey(key) ? refunding.showFull(key) : holderOf(key).show(key);
     }
 

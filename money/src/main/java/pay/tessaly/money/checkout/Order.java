@@ -11,9 +11,11 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Funding;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.journal.Split;
 
 /**
@@ -34,9 +36,34 @@ public final class Order implements Encodable {
     /** {@link TaggedFields} end the order. All that is added from now on goes there. */
     private static final int HAS_FIELDS = 32;
 
-    private static final int FUNDING = 1;
+    private static final int LAST_TAG = 0;
 
-    public record Leg(String seller, Split split) {}
+    /** Each leg ends with its {@link Funding}, and may be the platform's. */
+    private static final int HAS_FUNDING = 64;
+
+    /**
+     * @param seller a seller's id, or the {@link Party} of a leg of the platform's own
+     * @param split its amount is the gross price
+     */
+    public record Leg(String seller, Split split, Funding funding) {
+        public Leg(String seller, Split split) {
+            this(seller, split, Funding.NONE);
+        }
+
+        /** What its sources leave for the card to pay. */
+        public long card() {
+            return split.amount() - funding.total();
+        }
+
+        /**
+         * The card and the sources shrink pro rata. A card that had a part keeps at least one unit, so the order alone says which
+         * legs have a capture.
+         */
+        Leg reducedTo(Split terms) {
+            long least = Math.min(1, card());
+            return new Leg(seller, terms, funding.next(card(), Funding.NONE, least, terms.amount() - least));
+        }
+    }
 
     private record Details(
             String shopper,
@@ -45,8 +72,7 @@ public final class Order implements Encodable {
             List<Leg> legs,
             Metadata metadata,
             Map<String, Deferral> deferrals,
-            @Nullable ThreeDSecure threeDSecure,
-            Map<String, Funding> funding) {}
+            @Nullable ThreeDSecure threeDSecure) {}
 
     private final byte[] bytes;
     private final int timeoutS;
@@ -61,18 +87,28 @@ public final class Order implements Encodable {
             int timeoutS,
             boolean manualCapture,
             List<Leg> legs) {
-        this(
-                new Encoder()
-                        .text(shopper)
-                        .text(currency)
-                        .text(paymentMethod)
-                        .number(timeoutS)
-                        .number(manualCapture ? MANUAL_CAPTURE : 0)
-                        .list(legs, (leg, to) -> leg.split.write(to.text(leg.seller)))
-                        .toBytes(),
-                timeoutS,
-                manualCapture ? MANUAL_CAPTURE : 0,
-                legs.size());
+        boolean isFunded = anyIsFundedOrPlatform(legs);
+        this.timeoutS = timeoutS;
+        flags = (manualCapture ? MANUAL_CAPTURE : 0) | (isFunded ? HAS_FUNDING : 0);
+        legCount = legs.size();
+        Encoder out = new Encoder().text(shopper).text(currency).text(paymentMethod);
+        out.number(timeoutS).number(flags).number(legCount);
+        for (Leg leg : legs) {
+            leg.split.write(out.text(leg.seller));
+            if (isFunded) {
+                leg.funding.write(out);
+            }
+        }
+        bytes = out.toBytes();
+    }
+
+    private static boolean anyIsFundedOrPlatform(List<Leg> legs) {
+        for (Leg leg : legs) {
+            if (!leg.funding.isEmpty() || Party.isPlatform(leg.seller)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Order(byte[] bytes, int timeoutS, int flags, int legCount) {
@@ -89,7 +125,10 @@ public final class Order implements Encodable {
         int flags = in.count();
         int legCount = in.count();
         for (int leg = 0; leg < legCount; leg++) {
-            Split.skip(in.skipText());
+            long amount = Split.skip(in.skipText());
+            if ((flags & HAS_FUNDING) != 0 && Funding.skip(in) > amount) {
+                throw new MalformedException("a leg's funding exceeds its amount");
+            }
         }
         if ((flags & HAS_METADATA) != 0) {
             Metadata.skip(in);
@@ -101,7 +140,7 @@ public final class Order implements Encodable {
             in.skipText().count();
         }
         if ((flags & HAS_FIELDS) != 0) {
-            TaggedFields.read(in, FUNDING).nested(FUNDING, funding -> funding.list(Funding::read));
+            TaggedFields.read(in, LAST_TAG);
         }
         return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, flags, legCount);
     }
@@ -121,21 +160,9 @@ public final class Order implements Encodable {
         return with(HAS_THREE_D_SECURE, allowed);
     }
 
-    /** @param bySeller the legs that the card doesn't pay alone */
-    Order withFunding(Map<String, Funding> bySeller) {
-        Encodable byLeg = out -> out.list(
-                legs(),
-                (leg, to) -> bySeller.getOrDefault(leg.seller, Funding.NONE).write(to));
-        return bySeller.isEmpty()
-                ? this
-                : with(
-                        HAS_FIELDS,
-                        out -> TaggedFields.write(out).nested(FUNDING, byLeg).end());
-    }
-
     /** Sets a flag and adds its fields at the end. So the flags that have fields must be set from the lowest up. */
     private Order with(int flag, Encodable fields) {
-        Invariant.check(flags < flag, "an order's flags are set from the lowest up");
+        Invariant.check((flags & ~HAS_FUNDING) < flag, "an order's flags are set from the lowest up");
         Decoder in = new Decoder(bytes);
         in.skipText().skipText().skipText().count();
         Encoder out = new Encoder().raw(bytes, 0, bytes.length - in.remaining());
@@ -150,7 +177,7 @@ public final class Order implements Encodable {
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
-        if (has(HAS_FIELDS)) {
+        if (has(HAS_FIELDS | HAS_FUNDING)) {
             return FeatureLevel.V0_5;
         }
         return (flags & ~MANUAL_CAPTURE) == 0 ? FeatureLevel.V0_2 : FeatureLevel.V0_3;
@@ -170,8 +197,7 @@ public final class Order implements Encodable {
                     legs,
                     has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE,
                     has(HAS_DEFERRALS) ? readDeferrals(legs, in) : Map.of(),
-                    has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null,
-                    has(HAS_FIELDS) ? readFunding(legs, TaggedFields.read(in, FUNDING)) : Map.of());
+                    has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null);
         }
         return details;
     }
@@ -180,24 +206,16 @@ public final class Order implements Encodable {
         details = null;
     }
 
-    private static List<Leg> readLegs(Decoder atTimeout) {
+    private List<Leg> readLegs(Decoder atTimeout) {
         atTimeout.count();
         atTimeout.flag();
-        return atTimeout.list(from -> new Leg(from.text(), Split.read(from)));
+        return atTimeout.list(
+                from -> new Leg(from.text(), Split.read(from), has(HAS_FUNDING) ? Funding.read(from) : Funding.NONE));
     }
 
     private static Map<String, Deferral> readDeferrals(List<Leg> legs, Decoder in) {
         Map<String, Deferral> bySeller = new HashMap<>();
         legs.forEach(leg -> bySeller.compute(leg.seller, (_, _) -> Deferral.readIfAny(in)));
-        return bySeller;
-    }
-
-    private static Map<String, Funding> readFunding(List<Leg> legs, TaggedFields fields) {
-        List<Funding> byLeg = fields.nested(FUNDING, in -> in.list(Funding::read));
-        Map<String, Funding> bySeller = new HashMap<>();
-        for (int leg = 0; byLeg != null && leg < Math.min(legs.size(), byLeg.size()); leg++) {
-            bySeller.put(legs.get(leg).seller, byLeg.get(leg));
-        }
         return bySeller;
     }
 
@@ -244,29 +262,57 @@ public final class Order implements Encodable {
         return has(HAS_DEFERRALS) ? details().deferrals.get(legs().get(leg).seller) : null;
     }
 
-    public Funding funding(int leg) {
-        return has(HAS_FIELDS) ? details().funding.getOrDefault(legs().get(leg).seller, Funding.NONE) : Funding.NONE;
+    /** Whether any leg has a source, or is the platform's. */
+    public boolean hasFunding() {
+        return has(HAS_FUNDING);
+    }
+
+    /** A leg that its sources pay whole has no capture. */
+    public boolean needsCard(int leg) {
+        return !has(HAS_FUNDING) || legs().get(leg).card() > 0;
+    }
+
+    /** An order that doesn't has no gateway call at all, and its {@link #paymentMethod} may be empty. */
+    public boolean needsCard() {
+        return !has(HAS_FUNDING) || cardTotal() > 0;
+    }
+
+    /** How many of its legs have a capture. */
+    public int captureCount() {
+        int count = 0;
+        for (int leg = 0; leg < legCount; leg++) {
+            count += needsCard(leg) ? 1 : 0;
+        }
+        return count;
     }
 
     public int legCount() {
         return legCount;
     }
 
-    public long total() {
+    public long grossTotal() {
+        return legs().stream().mapToLong(leg -> leg.split.amount()).sum();
+    }
+
+    /** What is authorized. */
+    public long cardTotal() {
         long total = 0;
         for (Leg leg : legs()) {
-            total += leg.split.amount();
+            total += leg.card();
         }
         return total;
     }
 
-    /** The position of this seller's leg, or -1. An authorization's or a void's seller is empty, and decodes no leg. */
+    /**
+     * The position of this party's leg, or -1. No two legs have the same name, so a client may leave out that one is the
+     * platform's. An authorization's or a void's seller is empty, and decodes no leg.
+     */
     public int legOf(String seller) {
         int leg = seller.isEmpty() ? -1 : legCount - 1;
         while (leg >= 0 && !legs().get(leg).seller.equals(seller)) {
             leg--;
         }
-        return leg;
+        return leg < 0 && has(HAS_FUNDING) && Party.isSeller(seller) ? legOf(Party.platform(seller)) : leg;
     }
 
     /** Equal but for the order of the legs. */
@@ -278,7 +324,6 @@ public final class Order implements Encodable {
                 && flags == other.flags
                 && metadata().equals(other.metadata())
                 && details().deferrals.equals(other.details().deferrals)
-                && details().funding.equals(other.details().funding)
                 && Objects.equals(threeDSecure(), other.threeDSecure())
                 && Set.copyOf(legs()).equals(Set.copyOf(other.legs()));
     }

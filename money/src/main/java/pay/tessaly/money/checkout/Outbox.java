@@ -60,7 +60,7 @@ public final class Outbox implements Encodable {
 
     /** Returns the ledger shard that the entry goes to. */
     int add(Entry entry, @Nullable Checkout waiting) {
-        int ledgerShard = HashRange.of(entry.seller(), queues.size());
+        int ledgerShard = HashRange.of(Entry.homeOf(entry.seller(), entry.checkout()), queues.size());
         entry.write(scratch.clear());
         queues.get(ledgerShard).entries.add(new Owed(entry.kind(), scratch.toBytes(), waiting));
         size++;

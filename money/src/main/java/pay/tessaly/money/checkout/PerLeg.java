@@ -166,7 +166,7 @@ public final class PerLeg implements Encodable {
     /** Only while the funds aren't known to be held, when no capture is open. */
     void declineUnopened(Checkout checkout, Context context) {
         for (int leg = 0; leg < legs.size(); leg++) {
-            if (state(leg) == State.CAPTURING) {
+            if (state(leg) == State.CAPTURING && checkout.order().needsCard(leg)) {
                 end(leg, State.DECLINED, context);
             }
         }
@@ -180,11 +180,11 @@ public final class PerLeg implements Encodable {
         for (int leg = 0; leg < legs.size(); leg++) {
             if (state(leg) == State.CAPTURING) {
                 Step capture = steps.capture(leg);
-                if (capture.isUnused()) {
-                    steps.open(Kind.CAPTURE, leg, context);
-                } else if (capture.hasSucceeded()) {
+                if (steps.isPaid(leg)) {
                     checkout.postSale(leg, context);
                     legs.get(leg).state = State.POSTING;
+                } else if (capture.isUnused()) {
+                    steps.open(Kind.CAPTURE, leg, context);
                 } else if (capture.isDeclined()) {
                     end(leg, State.DECLINED, context);
                 }
@@ -194,7 +194,7 @@ public final class PerLeg implements Encodable {
         if (checkout.phase() != Phase.HELD || legs.stream().anyMatch(leg -> leg.state.isUndecided())) {
             return checkout.phase();
         }
-        if (soldAmount() < checkout.order().total()) {
+        if (steps.uncaptured() > 0 && steps.voiding().isUnused()) {
             steps.open(Kind.VOID, NO_LEG, context);
         }
         return Phase.RELEASING;

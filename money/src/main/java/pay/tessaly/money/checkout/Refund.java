@@ -9,6 +9,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
@@ -40,31 +41,34 @@ public final class Refund extends OneStepSaga {
         static final List<Phase> ALL = List.of(values());
     }
 
-    private static final int STATES_TERMS = Origin.LAST_TAG + 1;
-    private static final int FOLLOWS_RESTORE = STATES_TERMS + 1;
+    private static final int TERMS = Origin.LAST_TAG + 1;
+    private static final int FOLLOWS_RESTORE = TERMS + 1;
+    private static final int FUNDING = TERMS + 2;
+    private static final int PLATFORM_SHARE = TERMS + 3;
+    private static final int USUAL = TERMS + 4;
 
     private final String key;
     private final String seller;
     private final String currency;
     private final String capture;
-    private Split split;
+    private RefundShares shares;
     private RefundNote note = RefundNote.NONE;
     private Phase phase = Phase.PENDING;
     private int unposted;
 
-    /** Whether its request has its {@link RefundTerms}. That is fixed at its start, since a key keeps its request. */
-    private boolean statesTerms;
+    /** Its request's {@link RefundTerms}, or empty. They are fixed at its start, since a key keeps its request, and stored while it is open. */
+    private String terms = "";
 
     /** Whether a lost cluster may have asked for it too, at another time and so with other terms. */
     private boolean followsRestore;
 
-    private Refund(String key, String seller, String currency, String capture, long createdAtMs, Split split) {
+    private Refund(String key, String seller, String currency, String capture, long createdAtMs, RefundShares shares) {
         super(createdAtMs);
         this.key = key;
         this.seller = seller;
         this.currency = currency;
         this.capture = capture;
-        this.split = split;
+        this.shares = shares;
     }
 
     /** @param shownTerms null for a new refund. For one that a restore books, what the gateway has of its {@link RefundTerms} */
@@ -73,41 +77,68 @@ public final class Refund extends OneStepSaga {
             Checkout checkout,
             int leg,
             long amount,
+            Allocation asked,
             RefundNote note,
             @Nullable String shownTerms,
             Refundable refundable,
             Context context) {
-        RefundTerms lost = shownTerms == null ? null : RefundTerms.parse(shownTerms, amount);
         Order order = checkout.order();
         Order.Leg sold = checkout.sold(leg);
+        RefundTerms lost = shownTerms == null ? null : RefundTerms.parse(shownTerms, amount, sold.funding());
         String capture = checkout.steps().capture(leg).operation();
         long createdAtMs = lost == null ? context.nowMs() : Math.min(lost.createdAtMs(), context.nowMs());
-        Refund refund = new Refund(key, sold.seller(), order.currency(), capture, createdAtMs, Split.whole(amount));
+        Refund refund = new Refund(
+                key,
+                sold.seller(),
+                order.currency(),
+                capture,
+                createdAtMs,
+                RefundShares.allocate(Split.whole(amount), Funding.NONE, asked));
         refund.note = lost == null || lost.keyName().equals(note.keyName())
                 ? note
                 : new RefundNote(note.reason(), note.metadata(), lost.keyName());
-        refund.statesTerms = shownTerms == null ? context.level().atLeast(FeatureLevel.V0_5) : lost != null;
-        refund.followsRestore = shownTerms == null && refund.statesTerms && context.isRestored();
+        boolean hasNewTerms = shownTerms == null && context.level().atLeast(FeatureLevel.V0_5);
+        refund.followsRestore = hasNewTerms && context.isRestored();
         refund.gateway = checkout.gateway();
         boolean isSold = checkout.isSold(leg, context.level());
-        Split share = isSold
-                ? refundable.take(checkout.key(), sold, amount, lost == null ? null : lost.share(), context.level())
-                : null;
-        if (share == null) {
+        RefundShares shares = null;
+        if (isSold) {
+            shares = shownTerms == null
+                    ? refundable.take(checkout.key(), sold, amount, asked, context.level())
+                    : refundable.takeAgain(checkout.key(), sold, amount, lost == null ? null : lost.shares());
+        }
+        if (shares == null) {
             refund.phase = isSold || checkout.phase() == Checkout.Phase.COMPLETED
                     ? Phase.EXCEEDS_CAPTURED
                     : Phase.CHECKOUT_NOT_COMPLETED;
-        } else {
-            refund.split = share;
-            refund.post(
-                    EntryKind.REFUND_RESERVED,
-                    "",
-                    new Origin(GatewayNumber.BY_HASH, refund.note.requester()).readableAt(context.level()),
-                    context);
-            refund.step.open(context.nowMs());
-            refund.forEachOpenCall(context.effects()::opened);
+            return refund;
         }
+        refund.shares = shares;
+        if (lost != null || hasNewTerms) {
+            refund.terms =
+                    (lost != null ? lost : new RefundTerms(shares, createdAtMs, note.keyName())).text(sold.funding());
+        }
+        refund.reserve(context);
         return refund;
+    }
+
+    private void reserve(Context context) {
+        post(
+                EntryKind.REFUND_RESERVED,
+                "",
+                new Origin(GatewayNumber.BY_HASH, note.requester()).readableAt(context.level()),
+                context);
+        if (shares.card() > 0) {
+            step.open(context.nowMs());
+            forEachOpenCall(context.effects()::opened);
+        } else {
+            pay(context);
+        }
+    }
+
+    private void pay(Context context) {
+        post(EntryKind.REFUND_PAID, step.operation(), Origin.UNKNOWN.at(gateway), context);
+        context.clawbacks().review(Saga.ownerOf(key), seller, context);
     }
 
     boolean settle(Outcome outcome, Refundable refundable, Context context) {
@@ -118,10 +149,9 @@ public final class Refund extends OneStepSaga {
             step.open(context.nowMs());
         }
         if (step.hasSucceeded()) {
-            post(EntryKind.REFUND_PAID, step.operation(), Origin.UNKNOWN.at(gateway), context);
-            context.clawbacks().review(Saga.ownerOf(key), seller, context);
+            pay(context);
         } else if (step.isDeclined()) {
-            refundable.giveBack(Saga.ownerOf(key), seller, split, context.level());
+            refundable.giveBack(Saga.ownerOf(key), seller, shares, context.level());
             context.clawbacks().review(Saga.ownerOf(key), seller, context);
             post(EntryKind.REFUND_FAILED, "", Origin.UNKNOWN, context);
         }
@@ -138,7 +168,7 @@ public final class Refund extends OneStepSaga {
     boolean posted(long nowMs, FeatureLevel level) {
         unposted--;
         if (unposted == 0 && !step.isOpen()) {
-            phase = step.hasSucceeded() ? Phase.SUCCEEDED : Phase.DECLINED;
+            phase = step.isDeclined() ? Phase.DECLINED : Phase.SUCCEEDED;
             finishedAtMs = level.atLeast(FeatureLevel.V0_3) ? Math.max(createdAtMs, nowMs) : FinishTime.UNKNOWN;
         }
         return isFinal();
@@ -146,8 +176,13 @@ public final class Refund extends OneStepSaga {
 
     private void post(EntryKind kind, String operation, Origin origin, Context context) {
         unposted++;
+        Entry entry =
+                new Entry(kind, seller, currency, split(), Saga.ownerOf(key), Saga.idOf(key), operation).from(origin);
+        // The sources get their shares only once the card has its own.
         context.post(
-                new Entry(kind, seller, currency, split, Saga.ownerOf(key), Saga.idOf(key), operation).from(origin),
+                kind == EntryKind.REFUND_PAID
+                        ? entry.shared(shares.funding(), 0)
+                        : entry.shared(Funding.NONE, shares.platformShare()),
                 null);
     }
 
@@ -159,14 +194,10 @@ public final class Refund extends OneStepSaga {
                     Saga.ownerOf(key),
                     Saga.idOf(key),
                     gateway,
-                    split.amount(),
+                    shares.card(),
                     currency,
                     capture);
-            action.accept(
-                    statesTerms
-                            ? call.with(new GatewayCall.Refunding(
-                                    new RefundTerms(split, createdAtMs, note.keyName()).text()))
-                            : call);
+            action.accept(terms.isEmpty() ? call : call.with(new GatewayCall.Refunding(terms)));
         }
     }
 
@@ -198,7 +229,11 @@ public final class Refund extends OneStepSaga {
     }
 
     public Split split() {
-        return split;
+        return shares.split();
+    }
+
+    public RefundShares shares() {
+        return shares;
     }
 
     public RefundNote note() {
@@ -210,19 +245,32 @@ public final class Refund extends OneStepSaga {
         Origin.UNKNOWN
                 .at(gateway)
                 .write(TaggedFields.writeIfAny(out))
-                .flag(STATES_TERMS, statesTerms)
+                .text(TERMS, step.isOpen() ? terms : "")
                 .flag(FOLLOWS_RESTORE, followsRestore)
+                .nested(FUNDING, shares.funding().orNull())
+                .number(PLATFORM_SHARE, shares.platformShare())
+                .nested(USUAL, shares.usual())
                 .end();
-        split.write(out.text(seller).text(currency).text(capture).number(createdAtMs));
+        split().write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
         step.write(FinishTime.write(finishedAtMs, out).choice(phase).number(unposted));
     }
 
     public static Refund read(String key, Decoder in) {
-        TaggedFields fields = TaggedFields.readIfAny(in, FOLLOWS_RESTORE);
-        Refund refund = new Refund(key, in.text(), in.text(), in.text(), in.number(), Split.read(in));
+        TaggedFields fields = TaggedFields.readIfAny(in, USUAL);
+        Refund refund = new Refund(
+                key,
+                in.text(),
+                in.text(),
+                in.text(),
+                in.number(),
+                new RefundShares(
+                        Split.read(in),
+                        Funding.in(fields, FUNDING),
+                        fields.number(PLATFORM_SHARE),
+                        fields.nested(USUAL, Split::read)));
         refund.gateway = Origin.read(fields).gateway();
-        refund.statesTerms = fields.flag(STATES_TERMS);
+        refund.terms = fields.text(TERMS);
         refund.followsRestore = fields.flag(FOLLOWS_RESTORE);
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);

@@ -1,31 +1,79 @@
 package pay.tessaly.money.checkout;
 
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 
 /**
  * What the gateway keeps of a refund in its {@code metadata.terms}, since a restored cluster could learn it nowhere else. The
- * fee and tax depend on the order in which the leg's refunds were asked for.
+ * shares depend on the order in which the leg's refunds were asked for.
+ *
+ * <pre>
+ * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] :created:key
+ * </pre>
  */
-record RefundTerms(Split share, long createdAtMs, String keyName) {
-    private static final Pattern TEXT = Pattern.compile("(\\d{1,18}):(\\d{1,18}):(\\d{1,15}):([!-~]{0,200})");
+public record RefundTerms(RefundShares shares, long createdAtMs, String keyName) {
+    private static final Pattern TEXT = Pattern.compile("(?<fee>\\d{1,18}):(?<tax>\\d{1,18})"
+            + "(?:/(?<platform>\\d{1,12})/(?<usualFee>\\d{1,12})/(?<usualTax>\\d{1,12}))?"
+            + "(?<sources>(?:\\+\\d{1,12}){0," + Funding.MAX_SOURCES + "})"
+            + ":(?<created>\\d{1,15}):(?<key>[!-~]{0,200})");
 
-    String text() {
-        return share.fee() + ":" + share.tax() + ':' + createdAtMs + ':' + keyName;
+    /** @param ofLeg the sources that the leg was sold with */
+    String text(Funding ofLeg) {
+        StringBuilder text = new StringBuilder()
+                .append(shares.split().fee())
+                .append(':')
+                .append(shares.split().tax());
+        Split usual = shares.usual();
+        if (usual != null) {
+            text.append('/')
+                    .append(shares.platformShare())
+                    .append('/')
+                    .append(usual.fee())
+                    .append('/')
+                    .append(usual.tax());
+        }
+        ofLeg.byName().forEach(share -> text.append('+').append(shares.funding().amountOf(share.source())));
+        return text.append(':').append(createdAtMs).append(':').append(keyName).toString();
     }
 
-    /** Null if the gateway has none, or none that fit a refund of this amount. */
-    static @Nullable RefundTerms parse(String text, long amount) {
+    /** The gross amount of a refund that the gateway shows with this amount and these terms. */
+    public static long grossOf(long card, String text) {
         Matcher parts = TEXT.matcher(text);
-        if (!parts.matches()) {
+        return card + (parts.matches() ? Arrays.stream(sourcesIn(parts)).sum() : 0);
+    }
+
+    /** Null if the gateway has none, or none that fit a refund of this gross amount. */
+    static @Nullable RefundTerms parse(String text, long amount, Funding ofLeg) {
+        Matcher parts = TEXT.matcher(text);
+        if (!parts.matches() || sourcesIn(parts).length != ofLeg.shares().size()) {
             return null;
         }
-        long fee = Long.parseLong(parts.group(1));
-        long tax = Long.parseLong(parts.group(2));
-        return fee + tax > amount
-                ? null
-                : new RefundTerms(new Split(amount, fee, tax), Long.parseLong(parts.group(3)), parts.group(4));
+        long fee = number(parts, "fee");
+        long tax = number(parts, "tax");
+        long platformShare = number(parts, "platform");
+        long usualFee = number(parts, "usualFee");
+        long usualTax = number(parts, "usualTax");
+        Funding funding = ofLeg.withAmounts(sourcesIn(parts));
+        if (fee + tax + platformShare > amount || usualFee + usualTax > amount || funding.total() >= amount) {
+            return null;
+        }
+        Split usual = parts.group("platform") == null ? null : new Split(amount, usualFee, usualTax);
+        var shares = new RefundShares(new Split(amount, fee, tax), funding, platformShare, usual);
+        return new RefundTerms(shares, number(parts, "created"), parts.group("key"));
+    }
+
+    private static long[] sourcesIn(Matcher parts) {
+        return Arrays.stream(parts.group("sources").split("\\+", -1))
+                .skip(1)
+                .mapToLong(Long::parseLong)
+                .toArray();
+    }
+
+    private static long number(Matcher parts, String name) {
+        return parts.group(name) == null ? 0 : Long.parseLong(parts.group(name));
     }
 }

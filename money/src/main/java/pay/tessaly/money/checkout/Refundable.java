@@ -3,9 +3,10 @@ package pay.tessaly.money.checkout;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.journal.ProRata;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
 
 /** How much of each leg can still be refunded. A refund counts from its reservation, so racing ones can't overshoot. */
 public record Refundable(ShardHistory history) {
@@ -13,39 +14,65 @@ public record Refundable(ShardHistory history) {
         return find(checkout, leg.seller()).refundable(leg.split());
     }
 
-    /** Gives the amount's fee and tax, or null if that much isn't left. */
-    public @Nullable Split take(String checkout, Order.Leg leg, long amount, FeatureLevel level) {
-        return take(checkout, leg, amount, null, level);
+    /** Whether the leg still has the fee and the tax that are asked for. An amount that isn't left fails in any case. */
+    Verdict admits(String checkout, Order.Leg leg, long amount, Allocation asked) {
+        LegBalance balance = find(checkout, leg.seller());
+        return amount > balance.refundable(leg.split())
+                ? Verdict.OK
+                : balance.admits(leg.split(), asked.fee(), asked.tax());
     }
 
-    /** @param lost the fee and tax that a lost cluster gave it. They stand if the leg still has them, and the totals are evened out later */
-    @Nullable
-    Split take(String checkout, Order.Leg leg, long amount, @Nullable Split lost, FeatureLevel level) {
+    /** Gives the amount's shares, or null if that much isn't left. */
+    public @Nullable RefundShares take(
+            String checkout, Order.Leg leg, long amount, Allocation asked, FeatureLevel level) {
         LegBalance balance = find(checkout, leg.seller());
         if (amount > balance.refundable(leg.split())) {
             return null;
         }
-        Split share = level.atLeast(FeatureLevel.V0_3)
-                ? ProRata.next(leg.split(), balance.refunded, amount)
+        Split usual = level.atLeast(FeatureLevel.V0_3)
+                ? balance.nextSplit(leg.split(), amount)
                 : leg.split().minus(balance.refunded).share(amount);
-        if (lost != null && !lost.equals(share) && fitsIn(leg.split(), balance.refunded.plus(lost))) {
-            share = lost;
+        return take(checkout, leg, balance, RefundShares.allocate(usual, balance.nextFunding(leg, amount), asked));
+    }
+
+    /**
+     * The same, for a refund that a lost cluster made. Its fee and tax stand if the leg still has them or a client chose them,
+     * and the totals are evened out later.
+     *
+     * @param lost null if the gateway has no terms for it. All of it went to the card then
+     */
+    @Nullable
+    RefundShares takeAgain(String checkout, Order.Leg leg, long amount, @Nullable RefundShares lost) {
+        LegBalance balance = find(checkout, leg.seller());
+        Funding funding = lost == null ? Funding.NONE : lost.funding();
+        if (!balance.hasRoomFor(leg, amount - funding.total(), funding)) {
+            return null;
+        }
+        var shares = new RefundShares(balance.nextSplit(leg.split(), amount), funding, 0, null);
+        if (lost != null
+                && !lost.equals(shares)
+                && (lost.isAllocated()
+                        || balance.isAllocated()
+                        || fitsIn(leg.split(), balance.refunded.plus(lost.split())))) {
+            shares = lost;
             balance.mayBeUneven = true;
         }
-        balance.refunded = balance.refunded.plus(share);
+        return take(checkout, leg, balance, shares);
+    }
+
+    private RefundShares take(String checkout, Order.Leg leg, LegBalance balance, RefundShares shares) {
+        balance.take(shares);
         save(checkout, leg.seller(), balance);
-        return share;
+        return shares;
     }
 
     private static boolean fitsIn(Split whole, Split part) {
-        return part.fee() <= whole.fee()
-                && part.tax() <= whole.tax()
-                && part.amount() - part.fee() - part.tax() <= whole.amount() - whole.fee() - whole.tax();
+        return part.beyond(whole).amount() == 0;
     }
 
-    void giveBack(String checkout, String seller, Split share, FeatureLevel level) {
+    void giveBack(String checkout, String seller, RefundShares shares, FeatureLevel level) {
         LegBalance balance = find(checkout, seller);
-        balance.giveBack(share, level);
+        balance.giveBack(shares, level);
         save(checkout, seller, balance);
     }
 

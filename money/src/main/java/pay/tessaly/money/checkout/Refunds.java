@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
@@ -31,8 +32,8 @@ record Refunds(
         String key = Saga.key(asked.checkout(), asked.id());
         Refund known = sagas.find(key);
         if (known != null) {
-            boolean isSame = known.seller().equals(asked.seller())
-                    && known.split().amount() == asked.amount()
+            boolean isSame = Party.isCalled(known.seller(), asked.seller())
+                    && known.shares().followFrom(asked.amount(), asked.allocation())
                     && known.note().agreesWith(asked.note());
             return isSame ? known : Verdict.ID_REUSED;
         }
@@ -44,8 +45,15 @@ record Refunds(
         if (leg < 0) {
             return Verdict.SELLER_NOT_IN_CHECKOUT;
         }
+        if (shownTerms == null && !asked.allocation().isUsual() && checkout.isSold(leg)) {
+            Verdict verdict = refundable.admits(checkout.key(), checkout.sold(leg), asked.amount(), asked.allocation());
+            if (verdict != Verdict.OK) {
+                return verdict;
+            }
+        }
         RefundNote note = context.level().atLeast(FeatureLevel.V0_3) ? asked.note() : RefundNote.NONE;
-        Refund refund = Refund.start(key, checkout, leg, asked.amount(), note, shownTerms, refundable, context);
+        Refund refund = Refund.start(
+                key, checkout, leg, asked.amount(), asked.allocation(), note, shownTerms, refundable, context);
         if (refund.isFinal() && !mayFail) {
             return Verdict.WOULD_FAIL;
         }
@@ -56,14 +64,33 @@ record Refunds(
         return refund;
     }
 
+    /** See {@link RestorationCommand.RefundToSources}. */
+    Reply askWithoutCard(CheckoutCommand.AskRefund asked, Context context) {
+        Checkout checkout = checkouts.find(asked.checkout());
+        int leg = checkout == null ? -1 : checkout.order().legOf(asked.seller());
+        boolean isAllowed = sagas.find(Saga.key(asked.checkout(), asked.id())) != null
+                || (checkout != null && leg >= 0 && goesToSources(checkout, leg, asked.amount()));
+        return isAllowed ? ask(asked, false, context) : Verdict.WOULD_FAIL;
+    }
+
+    private boolean goesToSources(Checkout checkout, int leg, long amount) {
+        Order.Leg sold = checkout.sold(leg);
+        LegBalance balance = refundable.find(checkout.key(), sold.seller());
+        return amount <= balance.refundable(sold.split())
+                && balance.nextFunding(sold, amount).total() == amount;
+    }
+
     /**
      * The amounts are fixed here, in the command that reserves them, so a racing refund can't make the two overshoot. A
      * retry finds the saved record and reserves nothing, even if a declined part has made money refundable again.
+     *
+     * @param mayCall false for a {@link RestorationCommand.RefundAllToSources}
      */
-    Reply askAll(CheckoutCommand.RefundAll asked, Context context) {
+    Reply askAll(CheckoutCommand.RefundAll asked, boolean mayCall, Context context) {
         FullRefund known = findFull(FullRefund.key(asked.checkout(), asked.id()));
         if (known != null) {
-            return known.seller().equals(asked.seller()) && known.note().agreesWith(asked.note())
+            return Party.isCalled(known.seller(), asked.seller())
+                            && known.note().agreesWith(asked.note())
                     ? show(asked.checkout(), known)
                     : Verdict.ID_REUSED;
         }
@@ -81,13 +108,19 @@ record Refunds(
         if (isAnothersRefund(parts, checkout, context.level())) {
             return Verdict.ID_REUSED;
         }
+        if (!mayCall
+                && (parts.stream().anyMatch(part -> leftWithCard(part, checkout, context.level()) > 0)
+                        || parts.stream().allMatch(part -> left(part, checkout, context.level()) == 0))) {
+            return Verdict.WOULD_FAIL;
+        }
         List<String> ids = new ArrayList<>();
         for (Part part : parts) {
             if (part.made != null || start(part, checkout, asked.note(), context)) {
                 ids.add(Saga.idOf(part.key));
             }
         }
-        FullRefund made = new FullRefund(asked.seller(), context.nowMs(), asked.note(), ids);
+        FullRefund made = new FullRefund(
+                asked.seller().isEmpty() ? "" : parts.getFirst().seller, context.nowMs(), asked.note(), ids);
         history.append(Stored.FULL_REFUND, FullRefund.key(asked.checkout(), asked.id()), made);
         if (!ids.isEmpty()) {
             restate(checkout.key(), context);
@@ -109,7 +142,8 @@ record Refunds(
                                 part -> part.made != null && !part.made.seller().equals(part.seller))
                 || (level.atLeast(FeatureLevel.V0_4)
                         && parts.stream().anyMatch(part -> part.made != null)
-                        && parts.stream().anyMatch(part -> left(part, checkout, level) > cameBack(part, level)));
+                        && parts.stream()
+                                .anyMatch(part -> leftWithCard(part, checkout, level) > cameBack(part, level)));
     }
 
     /** A part that was declined, or failed late, has made its amount refundable again, though its full refund did take it. */
@@ -120,8 +154,18 @@ record Refunds(
         }
         long amount = made.split().amount();
         boolean hasFailed = made.step().isDeclined()
-                || declines.contains(Saga.ownerOf(part.key), made.step().operation(), made.currency(), amount);
+                || declines.contains(
+                        Saga.ownerOf(part.key),
+                        made.step().operation(),
+                        made.currency(),
+                        made.shares().card());
         return hasFailed ? amount : 0;
+    }
+
+    /** Nothing, for a new part that would have no call. A restore can't have booked that one ahead of its full refund. */
+    private long leftWithCard(Part part, Checkout checkout, FeatureLevel level) {
+        long left = left(part, checkout, level);
+        return left > 0 && part.made == null && goesToSources(checkout, part.leg, left) ? 0 : left;
     }
 
     private long left(Part part, Checkout checkout, FeatureLevel level) {
@@ -142,7 +186,7 @@ record Refunds(
         long left = left(part, checkout, context.level());
         if (left > 0) {
             sagas.add(
-                    Refund.start(part.key, checkout, part.leg, left, note, null, refundable, context),
+                    Refund.start(part.key, checkout, part.leg, left, Allocation.USUAL, note, null, refundable, context),
                     context.effects());
         }
         return left > 0;
@@ -187,7 +231,7 @@ record Refunds(
             return new Outcome(outcome.ref(), Outcome.Result.DECLINED, "", failed ? "capture_failed" : "charged_back");
         }
         return declines.judge(
-                outcome, refund.step(), refund.currency(), refund.split().amount(), context.nowMs());
+                outcome, refund.step(), refund.currency(), refund.shares().card(), context.nowMs());
     }
 
     /** Must follow each change to what a leg has had refunded or charged back. */

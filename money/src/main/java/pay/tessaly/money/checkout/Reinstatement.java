@@ -51,7 +51,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
             } else if (hold.status() == Trace.Status.DECLINED) {
                 undo(Reason.AUTHORIZATION_DECLINED);
             }
-        } else if (checkout.phase() != Phase.UNDOING && hasLegsThatEndAlone(voiding)) {
+        } else if (checkout.phase() != Phase.UNDOING && hasLegsThatEndAlone(voiding) && !wasUndoneUnheld(voiding)) {
             endLegs(voiding);
         } else {
             captureOrUndo();
@@ -62,6 +62,19 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         boolean isShown = traces.stream().anyMatch(each -> LegTerms.ofLabel(each.reason()) != null)
                 || (voiding != null && voiding.reason().startsWith(PerLeg.LEGS));
         return checkout.perLeg() != null || (isShown && checkout.awaitsCaptureRequest());
+    }
+
+    /** A leg that needs no card is sold as soon as the funds are held. So a void that says that nothing was sold came before that. */
+    private boolean wasUndoneUnheld(@Nullable Trace voiding) {
+        PerLeg known = checkout.perLeg();
+        return known != null
+                && soldNothing(voiding)
+                && legs().anyMatch(leg -> known.state(leg) == PerLeg.State.CAPTURING
+                        && !checkout.order().needsCard(leg));
+    }
+
+    private static boolean soldNothing(@Nullable Trace voiding) {
+        return voiding != null && !voiding.reason().equals(PerLeg.LEGS_ENDED);
     }
 
     private void captureOrUndo() {
@@ -91,7 +104,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
     }
 
     private boolean isCapturedOrPending(int leg) {
-        return steps().capture(leg).hasSucceeded() || (find(Kind.CAPTURE, leg) != null && !isDeclined(leg));
+        return steps().isPaid(leg) || (find(Kind.CAPTURE, leg) != null && !isDeclined(leg));
     }
 
     private boolean isDeclined(int leg) {
@@ -99,7 +112,8 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         return capture != null && capture.status() == Trace.Status.DECLINED;
     }
 
-    /** A void shows that no leg was left waiting, but not whether one was canceled or expired. */
+    /** A void shows that no leg was left waiting, but not whether one was canceled or expired.
+     * Nor does it show whether a leg that needs no card was sold, so that one waits for its call to be sent again. */
     private void endLegs(@Nullable Trace voiding) {
         settleHold();
         legs().forEach(leg -> {
@@ -113,14 +127,19 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
             PerLeg.of(checkout).expire(context);
             checkout.advance(context);
         } else if (voiding != null) {
-            checkout.waitingLegs().forEach(leg -> PerLeg.cancel(checkout, leg.seller(), context));
+            checkout.waitingLegs().stream()
+                    .filter(leg -> leg.card() > 0 || soldNothing(voiding))
+                    .forEach(leg -> PerLeg.cancel(checkout, leg.seller(), context));
+            if (!checkout.waitingLegs().isEmpty() && steps().voiding().isUnused()) {
+                steps().voiding().open(checkout.createdAtMs);
+            }
         }
-        boolean soldNothing = voiding != null && !voiding.reason().equals(PerLeg.LEGS_ENDED);
+
         legs().forEach(leg -> {
             Trace capture = find(Kind.CAPTURE, leg);
             if (capture == null) {
                 settleUnmade(Kind.CAPTURE, leg, Outcome.Result.DECLINED);
-            } else if (soldNothing) {
+            } else if (soldNothing(voiding)) {
                 // It may have a row, if its failure overtook its success.
                 checkout.settle(capture.asDeclined().outcome(attemptOf(Kind.CAPTURE, leg)), context);
             } else {

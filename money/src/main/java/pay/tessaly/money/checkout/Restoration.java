@@ -2,10 +2,11 @@ package pay.tessaly.money.checkout;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.Funding;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
@@ -55,7 +56,9 @@ public final class Restoration implements Encodable {
 
     /** Whether it has a call open, or may yet open one. */
     public static boolean isUnsettled(Checkout checkout) {
-        return !checkout.isFinal() && checkout.phase() != Checkout.Phase.POSTING;
+        return !checkout.isFinal()
+                && checkout.phase() != Checkout.Phase.POSTING
+                && checkout.order().needsCard();
     }
 
     /** It looks nothing up on a shard that was never restored. */
@@ -78,6 +81,9 @@ public final class Restoration implements Encodable {
             case RestorationCommand.Resubmit(String id, Order order, Origin origin) ->
                 shard.submit(id, order, origin, shard.checkouts().find(id), true, context);
             case RestorationCommand.BookRefund refund -> book(refund, context);
+            case RestorationCommand.RefundToSources refund -> shard.refunding().askWithoutCard(refund.asked(), context);
+            case RestorationCommand.RefundAllToSources refund ->
+                shard.refunding().askAll(refund.asked(), false, context);
         };
     }
 
@@ -175,38 +181,45 @@ public final class Restoration implements Encodable {
             return Verdict.WOULD_FAIL;
         }
         Order.Leg sold = checkout.sold(leg);
-        if (!asked.seller().isEmpty() && !asked.seller().equals(sold.seller())) {
+        if (!asked.seller().isEmpty() && !Party.isCalled(sold.seller(), asked.seller())) {
             return Verdict.ID_REUSED;
         }
-        var named = new CheckoutCommand.AskRefund(
-                asked.checkout(), asked.id(), sold.seller(), asked.amount(), asked.note());
-        String currency = checkout.order().currency();
-        var trace = new Trace(asked.firstAttempt(), shown.operation(), shown.status(), asked.amount(), "", "");
         Saga known = shard.find(Saga.key(asked.checkout(), asked.id()));
-        if (known instanceof Refund refund
-                && refund.step().isOpen()
-                && refund.split().amount() == asked.amount()
-                && trace.wasMade()
-                && isDeclined(trace, currency)) {
-            settleAsMade(refund, trace, context);
-            return refund;
+        Funding funding = fundingOf(shown, sold);
+        long card = asked.amount() - funding.total();
+        var named = asked.of(sold.seller(), asked.amount());
+        String currency = checkout.order().currency();
+        var trace = new Trace(asked.firstAttempt(), shown.operation(), shown.status(), card, "", "");
+        if (known instanceof Refund refund && refund.shares().card() == card) {
+            if (refund.step().isOpen() && trace.wasMade() && isDeclined(trace, currency)) {
+                settleAsMade(refund, trace, context);
+                return refund;
+            }
+            if (asked.seller().isEmpty() && refund.seller().equals(sold.seller())) {
+                // A row says no more than that.
+                return refund;
+            }
         }
-        long lacking = lackingRoom(checkout, leg, asked.amount());
+        Lack lack = lackOfRoom(shown, checkout, leg);
+        long lacking = lack.amount();
         boolean hasFailed = known == null && failedLate(trace, currency, context.nowMs());
         if (known != null
                 || (lacking > 0 && !hasFailed)
                 || asked.amount() > sold.split().amount()) {
             return shard.refunding().ask(named, shown.terms(), false, context);
         }
-        Split replacements = setAside(checkout, leg, lacking);
-        shard.clawbacks().makeRoom(checkout, leg, asked.amount(), context);
+        Split replacements = setAside(checkout, leg, lack);
+        shard.clawbacks().makeRoom(checkout, leg, card, funding, context);
         Reply started = shard.refunding().ask(named, shown.terms(), false, context);
         boolean wasMade = trace.wasMade() || hasFailed;
         if (wasMade && started instanceof Refund refund) {
             settleAsMade(refund, trace, context);
         }
         if (lacking > 0) {
-            changeRefunded(checkout, leg, refunded -> refunded.plus(replacements));
+            changeBalance(checkout, leg, balance -> {
+                balance.refunded = balance.refunded.plus(replacements);
+                balance.fundingRefunded = balance.fundingRefunded.plus(lack.funding);
+            });
             shard.refunding().restate(checkout.key(), context);
         }
         if (lacking > 0 || !wasMade || !(started instanceof Refund)) {
@@ -221,7 +234,7 @@ public final class Restoration implements Encodable {
         return shard.find(asked.checkout()) instanceof Checkout checkout
                 && shard.find(Saga.key(asked.checkout(), asked.id())) == null
                 && legOf(shown, checkout) >= 0
-                && lackingRoom(checkout, legOf(shown, checkout), asked.amount()) > 0;
+                && lackOfRoom(shown, checkout, legOf(shown, checkout)).amount() > 0;
     }
 
     private static int legOf(RestorationCommand.BookRefund shown, Checkout checkout) {
@@ -232,14 +245,30 @@ public final class Restoration implements Encodable {
         return leg;
     }
 
-    private long lackingRoom(Checkout checkout, int leg, long amount) {
+    /** By how much a refund exceeds what the others leave for the card and for each source. */
+    private record Lack(long card, Funding funding) {
+        long amount() {
+            return card + funding.total();
+        }
+    }
+
+    private Lack lackOfRoom(RestorationCommand.BookRefund shown, Checkout checkout, int leg) {
         Order.Leg sold = checkout.sold(leg);
-        long refunded = shard.refundable().find(checkout.key(), sold.seller()).refundedByClient();
-        return Math.max(0, refunded + amount - sold.split().amount());
+        LegBalance balance = shard.refundable().find(checkout.key(), sold.seller());
+        Funding funding = fundingOf(shown, sold);
+        return new Lack(
+                Math.max(0, shown.asked().amount() - funding.total() - balance.cardUnrefunded(sold)),
+                funding.plus(balance.fundingRefunded).beyond(sold.funding()));
+    }
+
+    private static Funding fundingOf(RestorationCommand.BookRefund shown, Order.Leg sold) {
+        RefundTerms terms = RefundTerms.parse(shown.terms(), shown.asked().amount(), sold.funding());
+        return terms == null ? Funding.NONE : terms.shares().funding();
     }
 
     /** A refund that failed late came before those that have taken its room, and gives that back within the command. */
-    private Split setAside(Checkout checkout, int leg, long amount) {
+    private Split setAside(Checkout checkout, int leg, Lack lack) {
+        long amount = lack.amount();
         if (amount == 0) {
             return Split.whole(0);
         }
@@ -247,14 +276,17 @@ public final class Restoration implements Encodable {
                 .find(checkout.key(), checkout.sold(leg).seller())
                 .refunded
                 .share(amount);
-        changeRefunded(checkout, leg, refunded -> refunded.minus(share));
+        changeBalance(checkout, leg, balance -> {
+            balance.refunded = balance.refunded.minus(share);
+            balance.fundingRefunded = balance.fundingRefunded.beyond(lack.funding);
+        });
         return share;
     }
 
-    private void changeRefunded(Checkout checkout, int leg, UnaryOperator<Split> change) {
+    private void changeBalance(Checkout checkout, int leg, Consumer<LegBalance> change) {
         String seller = checkout.sold(leg).seller();
         LegBalance balance = shard.refundable().find(checkout.key(), seller);
-        balance.refunded = change.apply(balance.refunded);
+        change.accept(balance);
         shard.refundable().save(checkout.key(), seller, balance);
     }
 

@@ -24,8 +24,39 @@ public sealed interface RestorationCommand extends Command {
         }
     }
 
-    /** An order whose authorization the gateway shows. */
-    record Resubmit(String subject, Order order, Origin origin) implements RestorationCommand {}
+    /** An order whose authorization the gateway shows, or that needs none. */
+    record Resubmit(String subject, Order order, Origin origin) implements RestorationCommand {
+        @Override
+        public FeatureLevel since() {
+            return order.since().atLeast(FeatureLevel.V0_4) ? order.since() : FeatureLevel.V0_4;
+        }
+    }
+
+    /** A refund that the gateway doesn't show. It is booked only if it gives the card nothing, since then it never had a call. */
+    record RefundToSources(CheckoutCommand.AskRefund asked) implements RestorationCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_5;
+        }
+
+        @Override
+        public String subject() {
+            return asked.checkout();
+        }
+    }
+
+    /** A full refund whose parts at the gateway are booked. It is refused if any other would give the card something. */
+    record RefundAllToSources(CheckoutCommand.RefundAll asked) implements RestorationCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_5;
+        }
+
+        @Override
+        public String subject() {
+            return asked.checkout();
+        }
+    }
 
     /**
      * A refund that the gateway shows.
@@ -43,14 +74,16 @@ public sealed interface RestorationCommand extends Command {
             this(asked, capture, operation, status, "");
         }
 
-        /** With the terms, if a cluster at this level can read them. */
+        /** With the terms, if a cluster at this level can read them. A row has only the card's part, and they give the rest. */
         public BookRefund withTerms(String shown, FeatureLevel level) {
-            return level.atLeast(FeatureLevel.V0_5) ? new BookRefund(asked, capture, operation, status, shown) : this;
+            CheckoutCommand.AskRefund gross =
+                    asked.seller().isEmpty() ? asked.of("", RefundTerms.grossOf(asked.amount(), shown)) : asked;
+            return level.atLeast(FeatureLevel.V0_5) ? new BookRefund(gross, capture, operation, status, shown) : this;
         }
 
         @Override
         public FeatureLevel since() {
-            return terms.isEmpty() ? FeatureLevel.V0_4 : FeatureLevel.V0_5;
+            return terms.isEmpty() && asked.allocation().isUsual() ? FeatureLevel.V0_4 : FeatureLevel.V0_5;
         }
 
         @Override
@@ -92,6 +125,8 @@ public sealed interface RestorationCommand extends Command {
             case Resubmit(String id, Order order, Origin origin) ->
                 order.write(origin.writeIfKnown(out.number(1)).text(id));
             case BookRefund refund -> refund.writeFields(out.number(2));
+            case RefundToSources refund -> refund.asked.write(out.number(3));
+            case RefundAllToSources refund -> refund.asked.write(out.number(3));
         }
     }
 
@@ -105,6 +140,12 @@ public sealed interface RestorationCommand extends Command {
                 yield new Resubmit(in.text(), Order.read(in), origin);
             }
             case 2 -> BookRefund.read(in);
+            case 3 ->
+                switch (CheckoutCommand.read(in)) {
+                    case CheckoutCommand.AskRefund asked -> new RefundToSources(asked);
+                    case CheckoutCommand.RefundAll asked -> new RefundAllToSources(asked);
+                    default -> throw new MalformedException("expected a refund");
+                };
             default -> throw MalformedException.unknown("command of a restore", tag);
         };
     }

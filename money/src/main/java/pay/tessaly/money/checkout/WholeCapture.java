@@ -11,6 +11,9 @@ final class WholeCapture {
     static Phase captureLegs(Checkout checkout, Context context) {
         boolean early = checkout.mayCaptureEarly(context.level());
         for (int leg = 0; leg < checkout.order().legCount(); leg++) {
+            if (!checkout.order().needsCard(leg)) {
+                continue;
+            }
             if (early) {
                 checkout.steps.capture(leg).open(checkout.createdAtMs);
             } else {

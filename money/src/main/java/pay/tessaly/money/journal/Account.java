@@ -4,8 +4,8 @@ import java.util.List;
 
 /** A class of account. Each ledger shard has its own slice of those that belong to no seller. */
 public enum Account {
-    PAYABLE("payable"),
-    IN_TRANSIT("in_transit"),
+    PAYABLE("payable", 0),
+    IN_TRANSIT("in_transit", 1),
     CLEARING("gateway:clearing"),
     FEES("platform:fees"),
     TAX("platform:tax"),
@@ -20,28 +20,53 @@ public enum Account {
     /** What has moved between the gateway and the platform's own bank account. */
     BANK("platform:bank"),
     /** What a seller has earned and can't be paid yet. */
-    PENDING("pending");
+    PENDING("pending", 2),
+    /** What a source of {@link Funding} has paid for sales. */
+    FUNDING("platform:funding:", 1),
+    /** What the platform has earned by legs of its own. It is to them what {@link #PAYABLE} is to a seller's. */
+    REVENUE("platform:revenue:", 1),
+    /** What the platform has borne of refunds and chargebacks in its sellers' place. */
+    GOODWILL("platform:goodwill");
 
     public static final List<Account> ALL = List.of(values());
 
     static final int PER_SELLER = 3;
 
     private final String label;
+    private final int placeInRow;
 
     Account(String label) {
+        this(label, PER_SELLER);
+    }
+
+    Account(String label, int placeInRow) {
         this.label = label;
+        this.placeInRow = placeInRow;
     }
 
     public boolean isPerSeller() {
-        return placeAmongSellers() < PER_SELLER;
+        return placeInRow < PER_SELLER && !isNamed();
     }
 
-    /** Its place in a seller's totals, which is past their end if it is no seller's. */
-    int placeAmongSellers() {
-        return this == PENDING ? 2 : this == PAYABLE || this == IN_TRANSIT ? ordinal() : PER_SELLER;
+    /** Whether it is a class of the platform's accounts, with one for each {@link Party}. */
+    public boolean isNamed() {
+        return this == FUNDING || this == REVENUE;
     }
 
-    public String nameFor(String seller) {
-        return isPerSeller() ? "seller:" + seller + ':' + label : label;
+    /**
+     * Its place in a party's totals, which is past their end if it belongs to none. A named account takes that of {@link #IN_TRANSIT},
+     * so its party never has a payable balance for a run to pay.
+     */
+    int placeInRow() {
+        return placeInRow;
+    }
+
+    /** The {@link Party} whose account of this class has that name in its own. */
+    public String partyNamed(String name) {
+        return this == FUNDING ? Party.source(name) : this == REVENUE ? Party.platform(name) : name;
+    }
+
+    public String nameFor(String party) {
+        return isPerSeller() ? "seller:" + party + ':' + label : isNamed() ? label + Party.nameOf(party) : label;
     }
 }

@@ -47,22 +47,32 @@ final class AccountCheck {
         markerDue = null;
         Entry entry = posted.entry();
         lastPostedAtMs = posted.postedAtMs();
+        if (!entry.funding().isEmpty()) {
+            entry.fundingPostings().stream()
+                    .filter(posting -> owns(posting.party()))
+                    .forEach(
+                            posting -> change(posting.party(), entry.currency()).post(posting, item.position()));
+        }
         lastEntryWasOwn = owns(entry.seller());
         if (!lastEntryWasOwn) {
             return;
         }
-        int row = accounts.rowOf(entry.seller(), entry.currency());
-        SellerAccounts own = accounts.withRoomFor(
-                entry,
-                row == AccountTable.ABSENT ? accounts.open(entry.seller(), entry.currency()) : accounts.get(row));
+        SellerAccounts own = accounts.withRoomFor(entry, change(entry.seller(), entry.currency()));
         if (posted.backBytes() != own.backBytesFrom(item.position())) {
             fault(item, "doesn't follow the entries before it");
         }
         own.post(entry, item.position());
-        if (row != AccountTable.ABSENT) {
-            saved.clear(row);
-        }
         markerDue = own.isAtMarker() ? own : null;
+    }
+
+    /** The party's row, which the replica must then save again. */
+    private SellerAccounts change(String party, String currency) {
+        int row = accounts.rowOf(party, currency);
+        if (row == AccountTable.ABSENT) {
+            return accounts.open(party, currency);
+        }
+        saved.clear(row);
+        return accounts.get(row);
     }
 
     void checkMarker(ShardHistory.Item item) {

@@ -14,7 +14,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 
 /**
- * What one shard's entries add up to: for each seller, and for the shard. Sellers' accounts are numbered in the order
+ * What one shard's entries add up to: for each seller or other {@link Party}, and for the shard. Sellers' accounts are numbered in the order
  * that they were opened. The first are in memory, and any beyond a limit are in the history.
  */
 public final class Balances implements Encodable {
@@ -69,6 +69,13 @@ public final class Balances implements Encodable {
     void post(SellerAccounts accounts, Entry entry, long position) {
         accounts.post(entry, position);
         postTo(byCurrency, entry);
+        if (!entry.funding().isEmpty()) {
+            for (Entry.Posting posting : entry.fundingPostings()) {
+                SellerAccounts source = findOrOpen(posting.party(), entry.currency());
+                source.post(posting, position);
+                saveIfOnDisk(source);
+            }
+        }
     }
 
     static void postTo(Map<String, Totals> byCurrency, Entry entry) {
@@ -77,14 +84,18 @@ public final class Balances implements Encodable {
                 .post(entry);
     }
 
-    /** An earlier release kept every account in memory, so each posting also moves a page of any excess out. */
-    void save(SellerAccounts posted) {
+    private void saveIfOnDisk(SellerAccounts posted) {
         if (!posted.isInMemory()) {
             if (posted.entries() == 1) {
                 onDisk.open(size(), posted);
             }
             onDisk.save(posted);
         }
+    }
+
+    /** An earlier release kept every account in memory, so each posting also moves a page of any excess out. */
+    void save(SellerAccounts posted) {
+        saveIfOnDisk(posted);
         if (maySpill && inMemory.size() > maxInMemory) {
             onDisk.adopt((inMemory.size() - 1) / ROWS_PER_PAGE, inMemory.removeLastPage());
             if (inMemory.size() == maxInMemory) {

@@ -84,7 +84,20 @@ public enum EntryKind {
     FUNDS_RELEASED(29, Cause.PENDING_FUNDS, new Move(Account.PENDING, PAYABLE, Part.WHOLE)),
     /** A leg's refunds have given back less fee or tax than their share, because others among them were declined. */
     ROUNDING_RETURNED(30, Cause.LATE_FACT, new Move(FEES, PAYABLE, Part.FEE), new Move(TAX, PAYABLE, Part.TAX)),
-    ROUNDING_KEPT(31, Cause.LATE_FACT, new Move(PAYABLE, FEES, Part.FEE), new Move(PAYABLE, TAX, Part.TAX));
+    ROUNDING_KEPT(31, Cause.LATE_FACT, new Move(PAYABLE, FEES, Part.FEE), new Move(PAYABLE, TAX, Part.TAX)),
+    /** Finance has moved some of a chargeback's cost from the seller to the platform. */
+    CHARGEBACK_REALLOCATED(
+            32,
+            Cause.ALLOCATION,
+            new Move(FEES, PAYABLE, Part.FEE),
+            new Move(TAX, PAYABLE, Part.TAX),
+            new Move(Account.GOODWILL, PAYABLE, Part.REST)),
+    REALLOCATION_REVERSED(
+            33,
+            Cause.ALLOCATION,
+            new Move(PAYABLE, FEES, Part.FEE),
+            new Move(PAYABLE, TAX, Part.TAX),
+            new Move(PAYABLE, Account.GOODWILL, Part.REST));
 
     public static final List<EntryKind> ALL = List.of(values());
 
@@ -111,7 +124,9 @@ public enum EntryKind {
         LATE_FACT,
         /** The transfer is the break's id, a colon and its cause. */
         BREAK,
-        PENDING_FUNDS
+        PENDING_FUNDS,
+        /** Finance's word on who bears a chargeback. */
+        ALLOCATION
     }
 
     public record Move(Account debit, Account credit, Part part) {}
@@ -121,7 +136,8 @@ public enum EntryKind {
         WHOLE,
         NET_OF_TAX,
         FEE,
-        TAX;
+        TAX,
+        REST;
 
         public long of(Split split) {
             return switch (this) {
@@ -129,6 +145,7 @@ public enum EntryKind {
                 case NET_OF_TAX -> split.amount() - split.tax();
                 case FEE -> split.fee();
                 case TAX -> split.tax();
+                case REST -> split.rest();
             };
         }
     }

@@ -1,11 +1,13 @@
 package pay.tessaly.money.journal;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 
 /**
  * Shares an amount's fee and tax among its refunds, so that the running totals stay within one minor unit of
  * proportional. Rounding each refund alone lets the errors add up. Rounding each total alone can put more fee and tax
  * into a small refund than its amount. This is Balinski and Young's quota method, with fee, tax and the rest as parties.
+ * The card and the sources of {@link Funding} share a refund in the same way.
  */
 public final class ProRata {
     private static final int FEE = 0;
@@ -15,24 +17,28 @@ public final class ProRata {
 
     /** The split of the next {@code amount} of {@code whole}, of which {@code taken} is gone already. */
     public static Split next(Split whole, Split taken, long amount) {
-        long[] weights = parties(whole);
-        long[] before = parties(taken);
+        long[] shares = next(parties(whole), parties(taken), amount);
+        return new Split(amount, shares[FEE], shares[TAX]);
+    }
+
+    /** Each party's share of the next {@code amount}. That takes none beyond its weight, if the weights have room for it. */
+    public static long[] next(long[] weights, long[] before, long amount) {
         long[] after = before.clone();
-        long total = taken.amount() + amount;
+        long whole = Arrays.stream(weights).sum();
+        long total = Arrays.stream(before).sum() + amount;
         long left = amount;
         for (int party = 0; party < weights.length; party++) {
-            long floor = product(weights[party], total)
-                    .divide(BigInteger.valueOf(whole.amount()))
-                    .longValueExact();
+            long floor = scale(weights[party], total, whole);
             long owed = Math.clamp(floor - before[party], 0, left);
             after[party] += owed;
             left -= owed;
         }
-        // At most two units are left. Each goes to a party below its quota: the one whose next unit is due soonest.
+        // Fewer units are left than there are parties. Each goes to a party below its quota: the one whose next unit is
+        // due soonest.
         for (; left > 0; left--) {
             int soonest = -1;
             for (int party = 0; party < weights.length; party++) {
-                if (isLess(after[party], whole.amount(), weights[party], total)
+                if (isLess(after[party], whole, weights[party], total)
                         && (soonest < 0
                                 || isLess(after[party] + 1, weights[soonest], after[soonest] + 1, weights[party]))) {
                     soonest = party;
@@ -40,7 +46,13 @@ public final class ProRata {
             }
             after[soonest]++;
         }
-        return new Split(amount, after[FEE] - before[FEE], after[TAX] - before[TAX]);
+        Arrays.setAll(after, party -> after[party] - before[party]);
+        return after;
+    }
+
+    /** The share of a value that goes with this part of the whole, rounded down. */
+    public static long scale(long value, long part, long whole) {
+        return product(value, part).divide(BigInteger.valueOf(whole)).longValueExact();
     }
 
     /**

@@ -44,6 +44,16 @@ public final class SellerAccounts implements Encodable {
 
     void post(Entry entry, long position) {
         totals().post(entry);
+        count(position);
+    }
+
+    /** For a source's row. Its entries are in their sellers' lists, so it has neither a list nor markers. */
+    void post(Entry.Posting posting, long position) {
+        totals().post(posting);
+        count(position);
+    }
+
+    private void count(long position) {
         words[start + ENTRIES]++;
         words[start + LAST_POSITION] = position;
     }
@@ -66,7 +76,7 @@ public final class SellerAccounts implements Encodable {
         return new Marker(postedAtMs, lastPosition(), totals());
     }
 
-    /** Empty for the entries that concern no seller. */
+    /** It may be another {@link Party}, and is empty for the entries that concern none. */
     public String seller() {
         return seller;
     }

@@ -1,6 +1,5 @@
 package pay.tessaly.money.journal;
 
-import java.math.BigInteger;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -28,6 +27,18 @@ public record Split(long amount, long fee, long tax) implements Encodable {
         return new Split(part, scale(fee + tax, part) - taxShare, taxShare);
     }
 
+    /** What is neither fee nor tax. */
+    public long rest() {
+        return amount - fee - tax;
+    }
+
+    /** What its fee, its tax and its rest each have beyond the other's. */
+    public Split beyond(Split other) {
+        long moreFee = Math.max(0, fee - other.fee);
+        long moreTax = Math.max(0, tax - other.tax);
+        return new Split(moreFee + moreTax + Math.max(0, rest() - other.rest()), moreFee, moreTax);
+    }
+
     public Split plus(Split other) {
         return new Split(amount + other.amount, fee + other.fee, tax + other.tax);
     }
@@ -37,10 +48,7 @@ public record Split(long amount, long fee, long tax) implements Encodable {
     }
 
     private long scale(long value, long part) {
-        return BigInteger.valueOf(value)
-                .multiply(BigInteger.valueOf(part))
-                .divide(BigInteger.valueOf(amount))
-                .longValueExact();
+        return ProRata.scale(value, part, amount);
     }
 
     @Override
@@ -56,9 +64,11 @@ public record Split(long amount, long fee, long tax) implements Encodable {
         return new Split(amount, fee, tax);
     }
 
-    /** Fails where {@link #read} would. */
-    public static void skip(Decoder in) {
-        check(in.number(), in.number(), in.number());
+    /** Fails where {@link #read} would, and returns the amount. */
+    public static long skip(Decoder in) {
+        long amount = in.number();
+        check(amount, in.number(), in.number());
+        return amount;
     }
 
     private static void check(long amount, long fee, long tax) {

@@ -47,6 +47,12 @@ public final class Totals implements Encodable {
 
     /** Adds the entry's postings to those accounts that these totals cover. */
     public void post(Entry entry) {
+        if (!entry.isPlain()) {
+            entry.postings().stream()
+                    .filter(posting -> !isOfSeller() || posting.account() != Account.FUNDING)
+                    .forEach(this::post);
+            return;
+        }
         List<EntryKind.Move> moves = entry.moves();
         for (int i = 0; i < moves.size(); i++) {
             EntryKind.Move move = moves.get(i);
@@ -54,6 +60,11 @@ public final class Totals implements Encodable {
             add(start(move.debit()), amount);
             add(start(move.credit()) + CREDITS, amount);
         }
+    }
+
+    void post(Entry.Posting posting) {
+        add(start(posting.account()), posting.debit());
+        add(start(posting.account()) + CREDITS, posting.credit());
     }
 
     public Totals add(Totals other) {
@@ -81,7 +92,7 @@ public final class Totals implements Encodable {
     }
 
     private int start(Account account) {
-        return (isOfSeller() ? account.placeAmongSellers() : account.ordinal()) * WORDS_PER_ACCOUNT;
+        return (isOfSeller() ? account.placeInRow() : account.ordinal()) * WORDS_PER_ACCOUNT;
     }
 
     private void add(int low, long amount) {

@@ -117,7 +117,7 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
     private static void forEachIn(Checkout checkout, int leg, Consumer<Booked> action) {
         Order.Leg sold = checkout.sold(leg);
         String currency = checkout.order().currency();
-        long amount = sold.split().amount();
+        long amount = sold.card();
         CheckoutSteps steps = checkout.steps();
         offer(
                 steps.capture(leg),
@@ -146,7 +146,7 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
                         refund.step(),
                         Movement.Type.REFUND,
                         refund.currency(),
-                        refund.split().amount(),
+                        refund.shares().card(),
                         Saga.ownerOf(saga.key()),
                         refund.seller(),
                         refund.gateway(),

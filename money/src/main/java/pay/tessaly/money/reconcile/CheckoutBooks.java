@@ -71,13 +71,13 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
             return Fit.NEVER;
         }
         int leg = checkout.order().legOf(sellerOf(parent));
-        if (leg < 0 || shard.restoration().doubts(checkout, leg)) {
+        if (leg < 0 || !checkout.order().needsCard(leg) || shard.restoration().doubts(checkout, leg)) {
             return Fit.NEVER;
         }
         Step step = requireNonNull(stepOf(parent));
         long amount = refundOf(parent) instanceof Refund refund
-                ? refund.split().amount()
-                : checkout.sold(leg).split().amount() - step.withheld();
+                ? refund.shares().card()
+                : checkout.sold(leg).card() - step.withheld();
         boolean inAnyOrder = level().atLeast(FeatureLevel.V0_4);
         boolean isUnopened = step.isUnused() && !checkout.isFinal();
         if (isUnopened && !(inAnyOrder && !fact.type().isFailure() && checkout.mayCaptureEarly(level()))) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.checkout.Allocation;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Clawbacks;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -52,7 +53,7 @@ record FirstLevelChargebacks(Orchestrator shard) {
         Order.Leg leg = checkout.order().legs().get(checkout.order().legOf(parent.part()));
         long covered = Math.min(fact.amount(), left(checkout, leg));
         if (covered > 0) {
-            shard.refundable().take(parent.owner(), leg, covered, FeatureLevel.V0_2);
+            shard.refundable().take(parent.owner(), leg, covered, Allocation.USUAL, FeatureLevel.V0_2);
             shard.post(new Entry(
                     EntryKind.CHARGEBACK,
                     parent.part(),

@@ -31,6 +31,7 @@ public final class Stored {
     public static final int FULL_REFUND = 61;
     public static final int SEARCH_PAGE = 62;
     public static final int SEARCH_RUN = 63;
+    public static final int CHARGEBACK_ALLOCATION = 64;
     public static final int CHALLENGE_STEP = 70;
     public static final int LATER_SEARCH = 71;
 

@@ -30,6 +30,10 @@ public enum Verdict implements Reply {
     EXCEEDS_HELD,
     /** What the command says of other shards may be out of date, and the decision would rest on it. */
     READ_AGAIN,
+    EXCEEDS_FEE,
+    EXCEEDS_TAX,
+    EXCEEDS_CHARGEBACK,
+    ALREADY_ALLOCATED,
     /** The gateways have a payout's amount together, but none has it alone. */
     SPREAD_OVER_GATEWAYS;
 

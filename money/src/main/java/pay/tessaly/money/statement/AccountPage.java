@@ -6,6 +6,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.journal.SellerAccounts;
 import pay.tessaly.money.journal.Totals;
 
@@ -27,8 +28,7 @@ public record AccountPage(List<Row> found, int nextRow) implements Encodable {
         for (int left = MAX_STEP_ACCOUNTS; left > 0 && row < accounts.size() && found.size() < query.limit(); row++) {
             SellerAccounts each = accounts.get(row);
             left -= each.costOfReading();
-            // Entries that concern no seller have accounts with no name.
-            if (!each.seller().isEmpty()
+            if (Party.isSeller(each.seller())
                     && (query.currency().isEmpty() || query.currency().equals(each.currency()))
                     && (!query.onlyInDebt()
                             || each.totals().balance(Account.PAYABLE).signum() < 0)) {

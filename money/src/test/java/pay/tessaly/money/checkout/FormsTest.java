@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,9 +135,11 @@ class FormsTest {
     @Test
     void aLegsFundingIsPartOfTheOrderAndReachesItsSale() {
         var coupon = new Funding(List.of(new Funding.Share("spring-sale", 200)));
-        Order plain = Shop.order(false, Split.whole(500), Split.whole(900)).with(new Metadata(Map.of("a", "b")));
-        Order funded =
-                Order.read(new Decoder(plain.withFunding(Map.of("s1", coupon)).toBytes()));
+        Order plain = Shop.order(false, Split.whole(500), Split.whole(900));
+        List<Order.Leg> legs = List.of(plain.legs().getFirst(), new Order.Leg("s1", Split.whole(900), coupon));
+        Order funded = Order.read(new Decoder(
+                new Order(plain.shopper(), plain.currency(), plain.paymentMethod(), plain.timeoutS(), false, legs)
+                        .toBytes()));
         shop.upgrade(FeatureLevel.V0_5);
         shop.apply(new CheckoutCommand.Submit("c", funded));
         shop.finish();

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
@@ -14,6 +16,7 @@ import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.ledger.Desk;
@@ -23,6 +26,7 @@ import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Stored;
 
 /** One checkout with the legs a and b, on a shard that is reconciled. It goes on from its image after every command. */
 final class ReconciledShop {
@@ -45,9 +49,12 @@ final class ReconciledShop {
 
     /** Its authorization is open. */
     ReconciledShop(FeatureLevel level, boolean manual, Split leg, Split other) {
+        this(level, manual, List.of(new Order.Leg("a", leg), new Order.Leg("b", other)));
+    }
+
+    ReconciledShop(FeatureLevel level, boolean manual, List<Order.Leg> legs) {
         this.level = level;
         start();
-        List<Order.Leg> legs = List.of(new Order.Leg("a", leg), new Order.Leg("b", other));
         apply(new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, manual, legs)));
     }
 
@@ -136,6 +143,23 @@ final class ReconciledShop {
                 .sellerTotals("a", "USD")
                 .balance(Account.PAYABLE)
                 .longValueExact();
+    }
+
+    /** Those that aren't 0, by name, as the entries add up. */
+    Map<String, Long> balances() {
+        emptyOutbox();
+        Map<String, Long> all = new TreeMap<>();
+        ledger.scan(0, item -> {
+            if (item.kind() == Stored.JOURNAL_ENTRY) {
+                PostedEntry.read(item.value())
+                        .entry()
+                        .postings()
+                        .forEach(each -> all.merge(each.accountName(), each.credit() - each.debit(), Long::sum));
+            }
+            return true;
+        });
+        all.values().removeIf(balance -> balance == 0);
+        return all;
     }
 
     long balance(Account account) {

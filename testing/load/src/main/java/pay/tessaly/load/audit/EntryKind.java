@@ -36,26 +36,41 @@ enum EntryKind {
 
     /** The postings that an entry must have, once those of zero are left out. */
     List<Posting> postings(String seller, long amount, long fee, long tax) {
+        return postings(seller, amount, fee, tax, new Shares("", 0, 0));
+    }
+
+    /** What a source pays or gets back in the card's place, and what the platform bears of a refund in the seller's. */
+    record Shares(String source, long funded, long goodwill) {}
+
+    List<Posting> postings(String seller, long amount, long fee, long tax, Shares shares) {
+        String funding = shares.funded == 0 ? "" : Accounts.funding(shares.source);
         String payable = Accounts.payable(seller);
         return switch (this) {
             case SALE ->
                 List.of(
-                        debit(CLEARING, amount),
+                        debit(CLEARING, amount - shares.funded),
+                        debit(funding, shares.funded),
                         debit(payable, fee),
                         credit(payable, amount - tax),
                         credit(TAX, tax),
                         credit(FEES, fee));
             case CAPTURE_HELD -> move(amount, CLEARING, REFUNDS_DUE);
-            case CAPTURE_REVERSED, REFUND_PAID -> move(amount, REFUNDS_DUE, CLEARING);
+            case REFUND_PAID ->
+                List.of(
+                        debit(REFUNDS_DUE, amount),
+                        credit(CLEARING, amount - shares.funded),
+                        credit(funding, shares.funded));
+            case CAPTURE_REVERSED -> move(amount, REFUNDS_DUE, CLEARING);
             case REFUND_RESERVED ->
                 List.of(
-                        debit(payable, amount - tax),
+                        debit(payable, amount - tax - shares.goodwill),
+                        debit(Accounts.GOODWILL, shares.goodwill),
                         debit(TAX, tax),
                         debit(FEES, fee),
                         credit(REFUNDS_DUE, amount),
                         credit(payable, fee));
             case REFUND_FAILED ->
-                REFUND_RESERVED.postings(seller, amount, fee, tax).stream()
+                REFUND_RESERVED.postings(seller, amount, fee, tax, shares).stream()
                         .map(posting -> new Posting(
                                 posting.account(), /* debit= */ posting.credit(), /* credit= */ posting.debit()))
                         .toList();

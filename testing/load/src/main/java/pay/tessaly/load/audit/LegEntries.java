@@ -35,7 +35,13 @@ record LegEntries(
         require(
                 !entries.isEmpty()
                         && kinds("sale").size() == 1
-                        && has(entries.getFirst(), EntryKind.SALE, terms.amount(), terms.fee(), terms.tax()),
+                        && has(
+                                entries.getFirst(),
+                                EntryKind.SALE,
+                                terms.amount(),
+                                terms.fee(),
+                                terms.tax(),
+                                terms.amount() - terms.card()),
                 Promise.ENTRIES,
                 "should start with its one sale, of " + terms);
         require(
@@ -64,6 +70,7 @@ record LegEntries(
     }
 
     private void checkRefunds(ShownOrder.Terms terms) {
+        String funding = Accounts.funding(leg().source());
         for (JournalEntry reserved : kinds("refund_reserved")) {
             long amount = change(reserved, Accounts.REFUNDS_DUE);
             long fee = -change(reserved, Accounts.FEES);
@@ -74,13 +81,18 @@ record LegEntries(
                     .toList();
             require(
                     own.size() == 2
-                            && has(own.getFirst(), EntryKind.REFUND_RESERVED, amount, fee, tax)
-                            && (has(own.getLast(), EntryKind.REFUND_PAID, amount, 0, 0)
-                                    || has(own.getLast(), EntryKind.REFUND_FAILED, amount, fee, tax)),
+                            && has(own.getFirst(), EntryKind.REFUND_RESERVED, amount, fee, tax, 0)
+                            && (has(own.getLast(), EntryKind.REFUND_PAID, amount, 0, 0, change(own.getLast(), funding))
+                                    || has(own.getLast(), EntryKind.REFUND_FAILED, amount, fee, tax, 0)),
                     Promise.ENTRIES,
                     "should have a reservation and its end for the refund " + reserved.refund());
         }
-        long kept = -total(Accounts.CLEARING);
+        long kept = -total(Accounts.CLEARING) - total(funding);
+        require(
+                kept == terms.amount() - (shown.refunded() == null ? 0 : shown.refunded())
+                        && Math.abs(-total(Accounts.CLEARING) * terms.amount() - terms.card() * kept) < terms.amount(),
+                Promise.ENTRIES,
+                "should give the card and its source their shares of " + shown);
         require(
                 total(Accounts.REFUNDS_DUE) == 0
                         && Math.abs(total(Accounts.FEES) * terms.amount() - terms.fee() * kept) < terms.amount()
@@ -128,8 +140,10 @@ record LegEntries(
                 "was payable from its sale");
     }
 
-    private boolean has(JournalEntry entry, EntryKind kind, long amount, long fee, long tax) {
-        Set<Posting> expected = kind.postings(leg().seller(), amount, fee, tax).stream()
+    private boolean has(JournalEntry entry, EntryKind kind, long amount, long fee, long tax, long funded) {
+        var shares = new EntryKind.Shares(
+                leg().source(), funded, entry.refund().equals(leg().seller()) ? leg().goodwill() : 0);
+        Set<Posting> expected = kind.postings(leg().seller(), amount, fee, tax, shares).stream()
                 .filter(posting -> posting.debit() != 0 || posting.credit() != 0)
                 .collect(Collectors.toSet());
         return entry.kind().equals(kind.toString())

@@ -56,6 +56,10 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
 
     /** Returns whether its funds were held. */
     private boolean checkAuthorization(ShownOrder shown) {
+        if (seen.order().total() == 0) {
+            require(operations.isEmpty(), Promise.ONCE, "needs no card, and has " + operations);
+            return true;
+        }
         List<GatewayOperation> holds = succeeded(operations, OperationType.AUTHORIZATION);
         Challenge challenge = seen.order().challenge();
         require(
@@ -92,11 +96,13 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                 .toList();
         List<GatewayOperation> captures = succeeded(asked, OperationType.CAPTURE);
         String facts = "shows " + shown + " for " + leg + ", and the gateway has " + asked;
+        ShownOrder.Terms terms = shown.capture();
+        long card = cardOf(shown, leg);
         require(
                 captures.size() <= 1
                         && asked.stream()
                                 .allMatch(each -> leg.fate() == Fate.SHIPPED
-                                        && each.amount() == leg.captured()
+                                        && each.amount() == card
                                         && each.createdUs() + skewUs >= seen.leg(number).askedUs),
                 Promise.ONCE,
                 facts);
@@ -106,7 +112,7 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
         } else if (leg.fate() == Fate.LEFT_OPEN) {
             status = "pending";
         } else {
-            status = captures.isEmpty() ? "declined" : "captured";
+            status = captures.isEmpty() && leg.funded() < leg.amount() ? "declined" : "captured";
         }
         require(
                 shown.status().equals(status)
@@ -114,7 +120,6 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                                 || asked.stream().anyMatch(each -> each.outcome() == Outcome.DECLINED_BY_ISSUER)),
                 Promise.MEANING,
                 facts);
-        ShownOrder.Terms terms = shown.capture();
         require(
                 !shown.isCaptured()
                         || (terms != null
@@ -123,6 +128,19 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                                 && isShare(terms.tax(), leg.tax(), leg)),
                 Promise.MEANING,
                 facts);
+    }
+
+    /** It is taken from the answer, if that is within one unit of pro rata. */
+    private long cardOf(ShownOrder.Leg shown, MarketOrder.Leg leg) {
+        ShownOrder.Terms terms = shown.capture();
+        if (leg.funded() == 0 || leg.funded() == leg.amount() || terms == null) {
+            return leg.funded() == 0 ? leg.captured() : 0;
+        }
+        require(
+                isShare(terms.card(), leg.amount() - leg.funded(), leg),
+                Promise.MEANING,
+                "shows " + shown + " for " + leg);
+        return terms.card();
     }
 
     private static boolean isShare(long share, long whole, MarketOrder.Leg leg) {
@@ -136,17 +154,22 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
         List<GatewayOperation> refunds = succeeded(own, OperationType.REFUND);
         List<Long> single = amounts(refunds, leg.seller(), true);
         List<Long> rest = amounts(refunds, leg.seller(), false);
-        long left = (shown.isCaptured() ? leg.captured() : 0) - (single.isEmpty() ? 0 : leg.refund());
+        long card = shown.isCaptured() ? cardOf(shown, leg) : 0;
+        long gross = status.equals("succeeded") || !single.isEmpty() ? leg.refund() : 0;
+        long toCard = single.isEmpty() ? 0 : single.getFirst();
+        long left = card - toCard;
         String facts = "shows " + shown + " for " + leg + ", a refund that is '" + status + "' and a full one that is '"
                 + seen.fullRefund + "', and the gateway has " + refunds;
         require(
-                (single.isEmpty() || single.equals(List.of(leg.refund())))
+                single.size() <= 1
+                        && Math.abs(toCard * leg.captured() - card * gross) < leg.captured()
                         && (rest.isEmpty() || (seen.order().refundsAll() && rest.equals(List.of(left)))),
                 Promise.ONCE,
                 facts);
-        long refunded = refunds.stream().mapToLong(GatewayOperation::amount).sum();
+        boolean isAllBack = !rest.isEmpty() || (left == 0 && shown.isCaptured() && !seen.fullRefund.isEmpty());
+        long refunded = isAllBack ? leg.captured() : gross;
         require(
-                (single.isEmpty() ? status.isEmpty() || status.equals("failed declined") : status.equals("succeeded"))
+                (gross == 0 ? status.isEmpty() || status.equals("failed declined") : status.equals("succeeded"))
                         && (!seen.fullRefund.equals("succeeded") || left == 0 || !rest.isEmpty())
                         && refunded == (shown.refunded() == null ? 0 : shown.refunded()),
                 Promise.MEANING,
@@ -167,11 +190,13 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
         MarketOrder order = seen.order();
         long captured = IntStream.range(0, order.legs().size())
                 .mapToLong(leg -> shown.legs().get(leg).isCaptured()
-                        ? order.legs().get(leg).captured()
+                        ? cardOf(shown.legs().get(leg), order.legs().get(leg))
                         : 0)
                 .sum();
         boolean isOpen = order.legs().stream().anyMatch(leg -> leg.fate() == Fate.LEFT_OPEN);
-        String status = isOpen ? "authorized" : captured > 0 ? "completed" : "compensated";
+        String status = isOpen
+                ? "authorized"
+                : shown.legs().stream().anyMatch(ShownOrder.Leg::isCaptured) ? "completed" : "compensated";
         require(shown.status().equals(status), Promise.MEANING, "should be " + status + ", and is " + shown);
         long voidedUs = succeeded(operations, OperationType.VOID).stream()
                 .mapToLong(GatewayOperation::decidedUs)

@@ -1,5 +1,7 @@
 package pay.tessaly.load.history;
 
+import pay.tessaly.load.plan.MarketOrder;
+
 /** The ledger's account names, as the API gives them. */
 public final class Accounts {
     public static final String CLEARING = "gateway:clearing";
@@ -7,10 +9,17 @@ public final class Accounts {
     public static final String TAX = "platform:tax";
     public static final String REFUNDS_DUE = "platform:refunds_due";
 
+    public static final String GOODWILL = "platform:goodwill";
+
     private Accounts() {}
 
+    public static String funding(String source) {
+        return "platform:funding:" + source;
+    }
+
+    /** The platform's own leg has its revenue in that place. */
     public static String payable(String seller) {
-        return "seller:" + seller + ":payable";
+        return seller.equals(MarketOrder.SHIPPING) ? "platform:revenue:" + seller : "seller:" + seller + ":payable";
     }
 
     public static String pending(String seller) {

@@ -1,5 +1,6 @@
 package pay.tessaly.load.history;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,15 @@ public record ShownOrder(
 
     public record Action(String url) {}
 
-    public record Terms(long amount, long fee, long tax) {}
+    public record Terms(
+            long amount,
+            long fee,
+            long tax,
+            @JsonProperty("card_amount") @Nullable Long cardAmount) {
+        public long card() {
+            return cardAmount == null ? amount : cardAmount;
+        }
+    }
 
     public record Leg(
             String status,

@@ -1,8 +1,8 @@
 package pay.tessaly.load.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import pay.tessaly.load.workload.Workload;
 
 /**
@@ -14,6 +14,11 @@ import pay.tessaly.load.workload.Workload;
 public record MarketOrder(String id, String currency, Challenge challenge, boolean refundsAll, List<Leg> legs) {
     /** Of the shoppers who meet 3-D Secure, this share fails it, and as many leave. */
     private static final double UNLUCKY_SHOPPERS = 0.1;
+
+    /** In a seller's place, the name of the platform's own leg. */
+    public static final String SHIPPING = "shipping";
+
+    private static final long SHIPPING_PRICE = 599;
 
     public enum Challenge {
         NONE,
@@ -40,6 +45,8 @@ public record MarketOrder(String id, String currency, Challenge challenge, boole
      * @param captured what a shipped leg is captured for
      * @param refund what is refunded once it is captured, or 0
      * @param payableUs when a leg that is payable at a time becomes so
+     * @param funded what its {@link #source} pays of its amount
+     * @param goodwill what the platform bears of its refund
      */
     public record Leg(
             String seller,
@@ -50,24 +57,56 @@ public record MarketOrder(String id, String currency, Challenge challenge, boole
             long captured,
             long refund,
             Payable payable,
-            long payableUs) {}
+            long payableUs,
+            long funded,
+            long goodwill) {
+        public String source() {
+            return funded == amount ? "gift-cards" : "spring-sale";
+        }
+    }
 
     static MarketOrder draw(Plan plan, int checkout, RandomGenerator random) {
         Workload.Marketplace mix = plan.workload().client().marketplace();
         double luck = random.nextDouble();
-        Challenge challenge = random.nextDouble() >= mix.challenged()
-                ? Challenge.NONE
-                : luck < UNLUCKY_SHOPPERS
-                        ? Challenge.FAILED
-                        : luck < 2 * UNLUCKY_SHOPPERS ? Challenge.ABANDONED : Challenge.PASSED;
+        List<Leg> legs = new ArrayList<>();
+        for (int leg = plan.firstLeg(checkout); leg < plan.endLeg(checkout); leg++) {
+            legs.add(drawLeg(plan, leg, plan.scheduledUs(checkout), random));
+        }
+        if (random.nextDouble() < mix.shipping() && legs.size() < Workload.MAX_LEGS) {
+            long refund = random.nextDouble() < mix.refunded() ? 1 + random.nextLong(SHIPPING_PRICE) : 0;
+            legs.add(new Leg(
+                    SHIPPING,
+                    SHIPPING_PRICE,
+                    0,
+                    SHIPPING_PRICE / 12,
+                    Fate.SHIPPED,
+                    SHIPPING_PRICE,
+                    refund,
+                    Payable.AT_ONCE,
+                    0,
+                    drawFunded(mix, SHIPPING_PRICE, random),
+                    0));
+        }
+        Challenge challenge =
+                random.nextDouble() >= mix.challenged() || legs.stream().allMatch(leg -> leg.funded == leg.amount)
+                        ? Challenge.NONE
+                        : luck < UNLUCKY_SHOPPERS
+                                ? Challenge.FAILED
+                                : luck < 2 * UNLUCKY_SHOPPERS ? Challenge.ABANDONED : Challenge.PASSED;
         return new MarketOrder(
                 plan.ids().ofMarketOrder(checkout),
                 plan.currency(checkout),
                 challenge,
                 random.nextDouble() < mix.refundedAll(),
-                IntStream.range(plan.firstLeg(checkout), plan.endLeg(checkout))
-                        .mapToObj(leg -> drawLeg(plan, leg, plan.scheduledUs(checkout), random))
-                        .toList());
+                legs);
+    }
+
+    /** A gift card pays a third of the funded legs whole, and a coupon up to half of the others. */
+    private static long drawFunded(Workload.Marketplace mix, long amount, RandomGenerator random) {
+        if (random.nextDouble() >= mix.funded()) {
+            return 0;
+        }
+        return random.nextInt(3) == 0 ? amount : random.nextLong(amount / 2 + 1);
     }
 
     private static Leg drawLeg(Plan plan, int leg, long scheduledUs, RandomGenerator random) {
@@ -78,6 +117,7 @@ public record MarketOrder(String id, String currency, Challenge challenge, boole
                 : draw < mix.dropped() + mix.leftOpen() ? Fate.LEFT_OPEN : Fate.SHIPPED;
         long amount = plan.amount(leg);
         long captured = random.nextDouble() < mix.reduced() ? 1 + random.nextLong(amount) : amount;
+        long refund = random.nextDouble() < mix.refunded() ? 1 + random.nextLong(captured) : 0;
         return new Leg(
                 Ids.seller(plan.seller(leg)),
                 amount,
@@ -85,15 +125,18 @@ public record MarketOrder(String id, String currency, Challenge challenge, boole
                 plan.tax(leg),
                 fate,
                 captured,
-                random.nextDouble() < mix.refunded() ? 1 + random.nextLong(captured) : 0,
+                refund,
                 random.nextDouble() < mix.deferred()
                         ? Payable.values()[random.nextInt(1, Payable.values().length)]
                         : Payable.AT_ONCE,
-                scheduledUs + (long) (random.nextDouble() * 2e6 * mix.withinS()));
+                scheduledUs + (long) (random.nextDouble() * 2e6 * mix.withinS()),
+                drawFunded(mix, amount, random),
+                random.nextDouble() < mix.goodwill() ? refund / 2 : 0);
     }
 
+    /** What the card pays. */
     public long total() {
-        return legs.stream().mapToLong(Leg::amount).sum();
+        return legs.stream().mapToLong(leg -> leg.amount - leg.funded).sum();
     }
 
     public String path() {

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -63,7 +64,10 @@ final class Fulfilment {
 
     private Map<String, Object> json(MarketOrder.Leg leg) {
         Map<String, Object> json = new HashMap<>(
-                Map.of("seller", leg.seller(), "amount", leg.amount(), "fee", leg.fee(), "tax", leg.tax()));
+                Map.of(fieldOf(leg), leg.seller(), "amount", leg.amount(), "fee", leg.fee(), "tax", leg.tax()));
+        if (leg.funded() > 0) {
+            json.put("funding", List.of(Map.of("source", leg.source(), "amount", leg.funded())));
+        }
         switch (leg.payable()) {
             case AT_ONCE -> {}
             case AT_A_TIME ->
@@ -135,7 +139,10 @@ final class Fulfilment {
             return;
         }
         errands++;
-        Map<String, ?> body = Map.of("seller", leg.seller(), "amount", leg.refund());
+        Map<String, Object> body = new HashMap<>(Map.of(fieldOf(leg), leg.seller(), "amount", leg.refund()));
+        if (leg.goodwill() > 0) {
+            body.put("platform_share", leg.goodwill());
+        }
         sometime(() -> calls.awaitStatus(
                 new Call("PUT", "/refunds/" + leg.seller() + WAIT, body, _ -> {}), stage.nowUs(), status -> {
                     seen.refund = status;
@@ -187,6 +194,10 @@ final class Fulfilment {
     private void sometime(Runnable step) {
         double withinS = stage.workload().client().marketplace().withinS();
         client.later((long) (client.random().nextDouble() * withinS * 1000), step);
+    }
+
+    private static String fieldOf(MarketOrder.Leg leg) {
+        return leg.seller().equals(MarketOrder.SHIPPING) ? "platform" : "seller";
     }
 
     private static String path(MarketOrder.Leg leg) {

@@ -55,7 +55,7 @@ record JournalPage(List<JournalEntry> entries, String next, boolean more) {
                 case "id" -> id = parser.getString();
                 case "kind" -> kind = parser.getString();
                 case "currency" -> currency = parser.getString();
-                case "seller" -> seller = parser.getString();
+                case "seller", "platform" -> seller = parser.getString();
                 case "checkout" -> checkout = parser.getString();
                 case "payout" -> payout = parser.getString();
                 case "refund" -> refund = parser.getString();

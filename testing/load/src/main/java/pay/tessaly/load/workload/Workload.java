@@ -32,6 +32,8 @@ public record Workload(
         Pass pass,
         List<String> unknownFields) {
 
+    public static final int MAX_LEGS = 50;
+
     public record Arrival(double atS, double rate) {}
 
     public record Sellers(int count, double zipfS, List<Hot> hot) {}
@@ -65,6 +67,8 @@ public record Workload(
      * @param withinS each step of an order comes at a uniform time up to this long after the one before
      * @param challenged the share of orders that meet 3-D Secure, as {@code refundedAll} is of those that are sent back
      * @param reduced a share of the legs, as the rest are
+     * @param shipping the share of orders with a platform leg
+     * @param goodwill the share of refunds of which the platform bears half
      */
     public record Marketplace(
             double ordersPerCheckout,
@@ -75,7 +79,10 @@ public record Workload(
             double dropped,
             double leftOpen,
             double deferred,
-            double refunded) {}
+            double refunded,
+            double funded,
+            double shipping,
+            double goodwill) {}
 
     /** Reads a file, or throws {@link InvalidWorkloadException} naming the file and the field. */
     public static Workload read(Path file) {

@@ -22,7 +22,7 @@ final class WorkloadParser {
     private static final double MAX_SECONDS = 86_400;
     private static final double MAX_MILLIS = MAX_SECONDS * 1000;
     private static final double MAX_MULTIPLE = 100;
-    private static final int MAX_LEGS = 50;
+
     private static final int MAX_SELLERS = 50_000_000;
     private static final int MAX_CURRENCIES = 127;
     private static final double PROMISED_FINAL_WITHIN_S = 60;
@@ -112,8 +112,8 @@ final class WorkloadParser {
     }
 
     private static int cartSize(Fields table, String label) {
-        if (!label.matches("[1-9][0-9]?") || Integer.parseInt(label) > MAX_LEGS) {
-            throw table.invalid(label, "is not a cart size from 1 to " + MAX_LEGS);
+        if (!label.matches("[1-9][0-9]?") || Integer.parseInt(label) > Workload.MAX_LEGS) {
+            throw table.invalid(label, "is not a cart size from 1 to " + Workload.MAX_LEGS);
         }
         return Integer.parseInt(label);
     }
@@ -170,7 +170,10 @@ final class WorkloadParser {
                 mix.share("dropped"),
                 mix.share("left_open"),
                 mix.share("deferred"),
-                mix.share("refunded"));
+                mix.share("refunded"),
+                mix.share("funded"),
+                mix.share("shipping"),
+                mix.share("goodwill"));
     }
 
     private static Workload.ManualCapture manualCapture(Fields manual) {

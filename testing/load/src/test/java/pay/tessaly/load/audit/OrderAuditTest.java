@@ -25,7 +25,7 @@ import pay.tessaly.load.plan.MarketOrder.Challenge;
 import pay.tessaly.load.plan.MarketOrder.Fate;
 import pay.tessaly.load.plan.MarketOrder.Payable;
 
-/** A shopper passes a challenge at 10. Half of a's leg ships at 20, is delivered at 50, and b's is dropped. */
+/** A shopper passes a challenge at 10. A coupon pays 200 of a's leg. Half of that ships at 20, is delivered at 50, and b's is dropped. */
 class OrderAuditTest {
     private final Findings findings = new Findings();
     private final OrderHistory seen = new OrderHistory(
@@ -35,15 +35,16 @@ class OrderAuditTest {
                     Challenge.PASSED,
                     false,
                     List.of(
-                            new MarketOrder.Leg("a", 1000, 100, 80, Fate.SHIPPED, 500, 0, Payable.ON_DELIVERY, 0),
-                            new MarketOrder.Leg("b", 5, 0, 0, Fate.DROPPED, 5, 0, Payable.AT_ONCE, 0))),
+                            new MarketOrder.Leg(
+                                    "a", 1000, 100, 80, Fate.SHIPPED, 500, 0, Payable.ON_DELIVERY, 0, 200, 0),
+                            new MarketOrder.Leg("b", 5, 0, 0, Fate.DROPPED, 5, 0, Payable.AT_ONCE, 0, 0, 0))),
             findings);
     private final List<GatewayOperation> operations = new ArrayList<>(List.of(
-            operation(OperationType.AUTHORIZATION, "", 1005, 11),
-            operation(OperationType.CAPTURE, "a", 500, 21),
+            operation(OperationType.AUTHORIZATION, "", 805, 11),
+            operation(OperationType.CAPTURE, "a", 400, 21),
             operation(OperationType.VOID, "", 0, 31)));
     private final List<JournalEntry> entries = new ArrayList<>(List.of(
-            entry("sale", 22, EntryKind.SALE.postings("a", 500, 50, 40)),
+            entry("sale", 22, sale(50, "spring-sale", 100)),
             entry("funds_deferred", 22, move(Accounts.payable("a"), Accounts.pending("a"))),
             entry("funds_released", 51, move(Accounts.pending("a"), Accounts.payable("a")))));
 
@@ -62,7 +63,7 @@ class OrderAuditTest {
                 Map.of(),
                 null,
                 List.of(
-                        new ShownOrder.Leg(legStatus, new ShownOrder.Terms(500, 50, 40), null),
+                        new ShownOrder.Leg(legStatus, new ShownOrder.Terms(500, 50, 40, 400L), null),
                         new ShownOrder.Leg("canceled", null, null)));
     }
 
@@ -73,6 +74,12 @@ class OrderAuditTest {
 
     private static JournalEntry entry(String kind, long atUs, List<Posting> postings) {
         return new JournalEntry(kind, kind, "USD", atUs, "a", "m", "", "", "capture", postings);
+    }
+
+    private static List<Posting> sale(long fee, String source, long funded) {
+        return EntryKind.SALE.postings("a", 500, fee, 40, new EntryKind.Shares(source, funded, 0)).stream()
+                .filter(posting -> posting.debit() + posting.credit() > 0)
+                .toList();
     }
 
     private static List<Posting> move(String from, String to) {
@@ -106,13 +113,25 @@ class OrderAuditTest {
                         "a refund that nobody asked for",
                         Promise.ONCE,
                         it -> it.operations.add(operation(OperationType.REFUND, "a", 500, 35))),
+                fault(
+                        "a capture of the gross amount",
+                        Promise.ONCE,
+                        it -> it.operations.set(1, operation(OperationType.CAPTURE, "a", 500, 21))),
+                fault(
+                        "the whole coupon",
+                        Promise.ENTRIES,
+                        it -> it.entries.set(0, entry("sale", 22, sale(50, "spring-sale", 200)))),
+                fault(
+                        "another source",
+                        Promise.ENTRIES,
+                        it -> it.entries.set(0, entry("sale", 22, sale(50, "gift-cards", 100)))),
                 fault("no void", Promise.MEANING, it -> it.operations.remove(2)),
                 fault("a sale after it was shown", Promise.MEANING, it -> it.seen.leg(0).seenEndedUs = 21),
                 fault("no sale", Promise.CLEARING, it -> it.entries.clear()),
                 fault(
                         "the whole fee",
                         Promise.ENTRIES,
-                        it -> it.entries.set(0, entry("sale", 22, EntryKind.SALE.postings("a", 500, 100, 40)))),
+                        it -> it.entries.set(0, entry("sale", 22, sale(100, "spring-sale", 100)))),
                 fault(
                         "funds that were never pending",
                         Promise.OVERDRAFT,

@@ -146,6 +146,7 @@ public final class Suites {
                     RoundSuites.all(),
                     PendingSuites.all(),
                     SupportSuites.all(),
+                    CartSuites.all(),
                     HoldSuites.all(),
                     RestoreSuites.all(),
                     ChallengeSuites.all(),

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.carts.Carts;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.finance.FinanceTeam;
@@ -29,6 +30,7 @@ final class TakeOverSuites {
                 listed("take-over", TakeOverSuites::payments, 10),
                 listed("take-over-finance", (world, _) -> List.of(new FinanceTeam(world)), 2),
                 listed("take-over-books", (world, _) -> books(world), 1),
+                listed("take-over-carts", (world, _) -> List.of(Carts.atRandom(world)), 2),
                 new Suites.Listed(
                         new Suite(
                                 "archived-old-disks",

@@ -1,0 +1,116 @@
+package pay.tessaly.api.reconcile;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.FundingJson;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.backoffice.reconcile.ReconcileQuery;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.ChargebackAllocation;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.reconcile.Booked;
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.Requester;
+import tools.jackson.core.JsonGenerator;
+
+/** Moves a chargeback's cost from its seller to the platform. */
+public final class AllocationRoutes {
+    private static final String PATH = "/v1/late-facts/{id}/allocation";
+
+    public static final List<Route> ALL = List.of(
+            new Route("PUT", PATH, Route.Access.FINANCE, AllocationRoutes::allocate),
+            new Route("GET", PATH, Route.Access.READ, AllocationRoutes::read));
+
+    private AllocationRoutes() {}
+
+    private static void allocate(Exchange exchange) {
+        Fields body = exchange.body(Set.of("fee", "tax", "platform_share"));
+        long fee = body.whole("fee", 0, Split.MAX_AMOUNT, 0);
+        long tax = body.whole("tax", 0, Split.MAX_AMOUNT, 0);
+        var moved = new Split(fee + tax + body.whole("platform_share", 0, Split.MAX_AMOUNT, 0), fee, tax);
+        if (moved.amount() == 0) {
+            throw Problem.invalid("fee, tax and platform_share", "must add up to at least 1");
+        }
+        exchange.requireLevel(FeatureLevel.V0_5);
+        findChargeback(exchange, fact -> {
+            Movement chargeback = fact.movement();
+            var asked = new ChargebackAllocation(
+                    fact.checkout(),
+                    fact.seller(),
+                    chargeback.id(),
+                    chargeback.currency(),
+                    chargeback.amount(),
+                    moved,
+                    Requester.of(exchange.keyName(), ""),
+                    0);
+            exchange.write(
+                    ownerOf(fact, exchange), new CheckoutCommand.Allocate(asked), saved -> show(exchange, saved));
+        });
+    }
+
+    private static void read(Exchange exchange) {
+        exchange.requireLevel(FeatureLevel.V0_5);
+        findChargeback(
+                exchange,
+                fact -> exchange.read(
+                        ownerOf(fact, exchange),
+                        new Query.Find(
+                                ChargebackAllocation.key(
+                                        fact.checkout(), fact.movement().id()),
+                                Query.Until.NOW,
+                                0),
+                        saved -> show(exchange, saved)));
+    }
+
+    private static void findChargeback(Exchange exchange, Consumer<Booked> then) {
+        Numbered id = Numbered.parse(exchange, "f", exchange.target().segment(3))
+                .filter(each -> each.number() > 0)
+                .orElseThrow(AllocationRoutes::noSuchFact);
+        exchange.read(id.shard(), new ReconcileQuery.ListLateFacts(id.number() - 1, 1), answer -> {
+            Booked fact = answer.list(LateFact::read).stream()
+                    .filter(each -> each.series() == id.series() && each.number() == id.number())
+                    .findFirst()
+                    .orElseThrow(AllocationRoutes::noSuchFact)
+                    .booked();
+            if (fact.movement().type() != Movement.Type.CHARGEBACK) {
+                throw Problem.invalid("id", "must be that of a chargeback");
+            }
+            then.accept(fact);
+        });
+    }
+
+    private static Problem noSuchFact() {
+        return Problem.notFound("there is no such late fact");
+    }
+
+    /** After a split, that may not be the shard that booked the fact. */
+    private static Shard ownerOf(Booked fact, Exchange exchange) {
+        return exchange.placement().owner(ShardKinds.CHECKOUT, fact.checkout());
+    }
+
+    private static void show(Exchange exchange, Decoder saved) {
+        exchange.json(200, json -> view(ChargebackAllocation.read(saved), json));
+    }
+
+    public static void view(ChargebackAllocation allocation, JsonGenerator json) {
+        FundingJson.party(allocation.seller(), json.writeStringProperty("checkout", allocation.checkout()))
+                .writeStringProperty("gateway_operation", allocation.operation())
+                .writeStringProperty("currency", allocation.currency())
+                .writeNumberProperty("fee", allocation.moved().fee())
+                .writeNumberProperty("tax", allocation.moved().tax())
+                .writeNumberProperty("platform_share", allocation.moved().rest())
+                .writeStringProperty("key", allocation.requester().key())
+                .writeStringProperty("created_at", Json.time(allocation.atMs()));
+    }
+}

@@ -1,0 +1,280 @@
+package pay.tessaly.simulation.carts;
+
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** One order's story. Its client makes one call after another, while the gateway's late facts come at any time. */
+final class Cart {
+    /** A write, and its first definite answer. */
+    record Call(String method, String target, JsonNode body, Reply reply) {}
+
+    final String id;
+    final JsonNode order;
+    final List<Call> calls = new ArrayList<>();
+
+    private final World world;
+    private final Timeline time;
+    private final Orders draw;
+    private final boolean factsRace;
+    private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
+    private JsonNode shown;
+    private int open;
+
+    /** @param factsRace otherwise late facts follow the refunds, and no dispute is won */
+    Cart(World world, String id, boolean factsRace) {
+        this.world = world;
+        this.id = id;
+        this.factsRace = factsRace;
+        time = world.time();
+        draw = new Orders(time);
+        order = draw.order();
+        shown = order;
+        steps.add(() -> write("PUT", path(), order));
+        steps.add(() -> await("&until=action", "pending"));
+        steps.add(this::passChallenge);
+        if (order.path("capture").asString().equals("manual")) {
+            planCaptures();
+        }
+        steps.add(() -> await("", "pending", "requires_action", "authorized", "compensating"));
+        steps.add(this::planReturns);
+    }
+
+    String path() {
+        return "/v1/checkouts/" + id;
+    }
+
+    boolean isOver() {
+        return open == 0 && steps.isEmpty();
+    }
+
+    void goOn() {
+        if (!steps.isEmpty()) {
+            later(300, () -> steps.remove().run());
+        }
+    }
+
+    private void later(long withinMs, Runnable step) {
+        open++;
+        time.afterMs(draw.between(0, withinMs), () -> {
+            open--;
+            step.run();
+        });
+    }
+
+    private void passChallenge() {
+        if (shown.has("action")) {
+            world.gateway()
+                    .control(
+                            "POST",
+                            URI.create(shown.at("/action/url").asString()).getPath() + "/pass",
+                            "");
+            send("POST", path() + "/resume", "", _ -> await("&until=authorized", "pending", "requires_action"));
+        } else {
+            goOn();
+        }
+    }
+
+    private void planCaptures() {
+        if (time.chance(0.4)) {
+            steps.add(() -> write("POST", path() + (time.chance(0.7) ? "/capture" : "/cancel"), Orders.object()));
+            return;
+        }
+        for (JsonNode leg : order.path("legs")) {
+            String target = path() + "/legs/" + Orders.nameOf(leg);
+            steps.add(
+                    time.chance(0.7)
+                            ? () -> write("POST", target + "/capture", draw.capture(leg))
+                            : () -> write("POST", target + "/cancel", Orders.object()));
+        }
+    }
+
+    private void planReturns() {
+        List<JsonNode> sold = shown.path("legs")
+                .valueStream()
+                .filter(leg -> leg.path("status").asString().equals("captured"))
+                .toList();
+        List<Runnable> facts = new ArrayList<>();
+        for (JsonNode leg : sold) {
+            for (long left = draw.between(0, 3); left > 0; left--) {
+                String target = path() + "/refunds/r" + steps.size() + (factsRace && time.chance(0.5) ? "" : "?wait=5");
+                steps.add(() -> write("PUT", target, draw.refund(leg)));
+            }
+            if (leg.has("payable_on_release") && time.chance(0.5)) {
+                steps.add(() -> write("POST", path() + "/legs/" + Orders.nameOf(leg) + "/release", Orders.object()));
+            }
+            if (time.chance(0.4)) {
+                draw.someOf(List.<Runnable>of(
+                                () -> dispute(leg),
+                                () -> dispute(leg),
+                                () -> fail(OperationType.CAPTURE, leg),
+                                () -> fail(OperationType.REFUND, leg)))
+                        .forEach(facts::add);
+            }
+        }
+        if (!sold.isEmpty() && time.chance(0.4)) {
+            steps.add(() -> write("PUT", path() + "/full-refunds/all?wait=5", Orders.object()));
+        }
+        if (factsRace) {
+            facts.forEach(fact -> later(1500, fact));
+        } else {
+            steps.add(() -> facts.forEach(Runnable::run));
+        }
+        goOn();
+    }
+
+    private Optional<OperationRecord> made(OperationType type, JsonNode leg) {
+        return world.gateway().operations().stream()
+                .filter(each -> each.type() == type && each.status() == OperationStatus.SUCCEEDED)
+                .filter(each -> id.equals(each.checkout()) && Orders.nameOf(leg).equals(each.seller()))
+                .findFirst();
+    }
+
+    private boolean tell(String what, ObjectNode body, OperationRecord about) {
+        boolean happened = world.gateway()
+                        .control(
+                                "POST",
+                                "/sim/" + what,
+                                body.put("operation", about.id()).toString())
+                        .status()
+                == 200;
+        time.count("carts' " + what, happened ? 1 : 0);
+        return happened;
+    }
+
+    private void fail(OperationType type, JsonNode leg) {
+        made(type, leg).ifPresent(operation -> tell("failures", Orders.object(), operation));
+    }
+
+    private void dispute(JsonNode leg) {
+        OperationRecord capture = made(OperationType.CAPTURE, leg).orElse(null);
+        if (capture == null || !tell("chargebacks", partOf(capture), capture)) {
+            return;
+        }
+        OperationRecord chargeback = made(OperationType.CHARGEBACK, leg).orElseThrow();
+        Runnable mayWin = () -> {
+            if (factsRace && time.chance(0.5)) {
+                tell("chargeback-reversals", partOf(chargeback), chargeback);
+            }
+        };
+        if (time.chance(0.7)) {
+            allocate(
+                    chargeback,
+                    draw.shares(leg.has("capture") ? leg.path("capture") : leg, draw.between(1, chargeback.amount())),
+                    mayWin);
+        } else {
+            mayWin.run();
+        }
+    }
+
+    private ObjectNode partOf(OperationRecord operation) {
+        return Orders.object()
+                .put("amount", time.chance(0.5) ? operation.amount() : draw.between(1, operation.amount()));
+    }
+
+    private void allocate(OperationRecord chargeback, JsonNode shares, Runnable then) {
+        findAllocation(
+                chargeback.id(),
+                "",
+                target -> send("PUT", target, shares.toString(), reply -> {
+                    calls.add(new Call("PUT", target, shares, reply));
+                    then.run();
+                }));
+    }
+
+    /** Waits until the chargeback is booked. */
+    private void findAllocation(String operation, String after, Consumer<String> then) {
+        send(
+                "GET",
+                "/v1/late-facts?limit=1000" + after,
+                "",
+                page -> page.body()
+                        .path("late_facts")
+                        .valueStream()
+                        .filter(fact ->
+                                fact.path("gateway_operation").asString().equals(operation))
+                        .findFirst()
+                        .ifPresentOrElse(
+                                fact -> then.accept(
+                                        "/v1/late-facts/" + fact.path("id").asString() + "/allocation"),
+                                () -> later(
+                                        page.text("next").isEmpty() ? 2000 : 0,
+                                        () -> findAllocation(
+                                                operation,
+                                                page.text("next").isEmpty() ? "" : "&after=" + page.text("next"),
+                                                then))));
+    }
+
+    /** Sends each write that succeeded again, in their order: the allocations, or all others. */
+    void resend(boolean allocations) {
+        for (Call call : List.copyOf(calls)) {
+            if (!call.reply.isSuccess()
+                    || call.reply.text("reason").equals("exceeds_captured")
+                    || call.target.endsWith("/allocation") != allocations) {
+                continue;
+            }
+            Consumer<String> again = target -> send(call.method, target, call.body.toString(), reply -> {
+                Violation.unless(
+                        reply.isSuccess(),
+                        "%s with %s was first answered %s. The order is %s",
+                        reply,
+                        call.body,
+                        call.reply,
+                        order);
+                goOn();
+            });
+            steps.add(
+                    allocations
+                            ? () -> findAllocation(call.reply.text("gateway_operation"), "", again)
+                            : () -> again.accept(call.target));
+        }
+        goOn();
+    }
+
+    private void await(String until, String... passing) {
+        send("GET", path() + "?wait=5" + until, "", reply -> {
+            Violation.unless(reply.isSuccess(), "a saved order can't be read: %s", reply);
+            shown = reply.body();
+            if (List.of(passing).contains(reply.text("status"))) {
+                await(until, passing);
+            } else {
+                goOn();
+            }
+        });
+    }
+
+    private void write(String method, String target, JsonNode body) {
+        send(method, target, body.toString(), reply -> {
+            boolean asksTooMuch = reply.status() == 422
+                    && (body.has("fee") || body.has("tax"))
+                    && reply.text("detail").contains("more than is left");
+            Violation.unless(
+                    reply.isSuccess() || asksTooMuch || reply.text("code").equals("already_compensated"),
+                    "%s was refused: %s",
+                    body,
+                    reply);
+            calls.add(new Call(method, target, body, reply));
+            goOn();
+        });
+    }
+
+    private void send(String method, String target, String body, Consumer<Reply> then) {
+        open++;
+        world.client().insist(method, target, body, reply -> {
+            open--;
+            then.accept(reply);
+        });
+    }
+}
