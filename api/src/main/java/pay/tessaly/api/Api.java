@@ -22,6 +22,7 @@ public final class Api {
     private final AdmissionController admission;
     private final ShardSurvey survey;
     private final List<Wakefulness> wakefulnesses;
+    private final List<ReadBudget> budgets;
 
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
@@ -32,6 +33,9 @@ public final class Api {
         wakefulnesses = node.reactors().stream()
                 .map(each -> new Wakefulness(each.loop()))
                 .toList();
+        budgets = node.reactors().stream()
+                .map(each -> new ReadBudget(each.loop(), node.newWorker()))
+                .toList();
         admission = new AdmissionController(node.reactors().size());
     }
 
@@ -40,9 +44,10 @@ public final class Api {
         List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
         Keyring keys = new Keyring(reactor.view(), adminKey);
         Wakefulness wakefulness = wakefulnesses.get(reactor.index());
+        ReadBudget budget = budgets.get(reactor.index());
         return (request, respond) -> {
-            Exchange exchange =
-                    new Exchange(reactor, asProbe(request), respond, log, admission, survey, node.settingsReach());
+            Exchange exchange = new Exchange(
+                    reactor, asProbe(request), respond, log, admission, survey, node.settingsReach(), budget);
             exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys, wakefulness));
         };
     }

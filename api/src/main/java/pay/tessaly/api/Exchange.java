@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +46,12 @@ public final class Exchange {
     private final AdmissionController admission;
     private final ShardSurvey survey;
     private final SettingsReach reach;
+    private final ReadBudget budget;
     private final long startedMs;
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
     private @Nullable PendingWrites newWork;
+    private ReadBudget.@Nullable Reservation reservation;
     private Request request;
     private boolean answered;
 
@@ -59,7 +62,9 @@ public final class Exchange {
             RequestLog log,
             AdmissionController admission,
             ShardSurvey survey,
-            SettingsReach reach) {
+            SettingsReach reach,
+            ReadBudget budget) {
+        this.budget = budget;
         this.reach = reach;
         this.survey = survey;
         this.admission = admission;
@@ -231,6 +236,38 @@ public final class Exchange {
         });
     }
 
+    /**
+     * Goes on once the {@link ReadBudget} has room, which the request keeps until its answer. Otherwise it answers 429.
+     *
+     * @param rows what it may cost, in entries of the journal
+     */
+    public void inBulk(int rows, Runnable then) {
+        reservation = budget.reserve(
+                rows,
+                () -> run(then),
+                () -> run(() -> {
+                    throw Problem.of(Answer.overloaded("too many long reads are waiting at this node"));
+                }));
+    }
+
+    ReadBudget budget() {
+        return budget;
+    }
+
+    /** For an answer that takes long to write. That is done off the reactor, so it may use nothing that changes. */
+    public void respondInBulk(Supplier<Response> answer) {
+        budget.writer().execute(() -> {
+            try {
+                Response response = answer.get();
+                resume(() -> respond(response));
+            } catch (RuntimeException bug) {
+                resume(() -> {
+                    throw bug;
+                });
+            }
+        });
+    }
+
     /** Like {@link #write}, for a query. */
     public void read(Shard shard, Encodable query, Consumer<Decoder> then) {
         reactor.router().read(shard.id(), query, 0, answer -> run(() -> then.accept(open(answer))));
@@ -301,6 +338,9 @@ public final class Exchange {
     public void respond(Response response) {
         if (!answered) {
             answered = true;
+            if (reservation != null) {
+                reservation.release();
+            }
             log.answered(this, route, response.status(), reactor.loop().nowMs() - startedMs);
             respond.accept(response);
         }

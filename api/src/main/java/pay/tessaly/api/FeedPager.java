@@ -39,6 +39,11 @@ public final class FeedPager<T> {
 
         Run<T> read(Shard shard, Decoder answer);
 
+        /** What an item costs of the {@link ReadBudget}. */
+        default int rowsPerItem() {
+            return 1;
+        }
+
         /** A query that gives the position of a shard's end, if the feed has one. */
         default @Nullable Encodable endQuery() {
             return null;
@@ -64,7 +69,6 @@ public final class FeedPager<T> {
     private final List<Shard> shards;
     private final int limit;
     private final long[] positions;
-    private final long startedMs;
     private final Waves waves = new Waves();
     private final List<T> found = new ArrayList<>();
 
@@ -72,6 +76,7 @@ public final class FeedPager<T> {
     private final ArrayDeque<Integer> unread = new ArrayDeque<>();
 
     private final ArrayDeque<Integer> cutShort = new ArrayDeque<>();
+    private long startedMs;
     private int turn;
     private boolean leftSome;
     private boolean knowsEnds;
@@ -82,7 +87,6 @@ public final class FeedPager<T> {
         this.feed = feed;
         this.shards = shards;
         this.limit = limit;
-        startedMs = exchange.reactor().loop().nowMs();
         Cursor cursor = Cursor.ofFeed(exchange, shards);
         positions = cursor.positions();
         turn = cursor.turn();
@@ -92,8 +96,15 @@ public final class FeedPager<T> {
                 .forEach(unread::add);
     }
 
-    /** Once the page is full, it asks for nothing, only to learn whether there is more. */
     public void read(Consumer<Page<T>> then) {
+        exchange.inBulk(limit * feed.rowsPerItem(), () -> {
+            startedMs = exchange.reactor().loop().nowMs();
+            readOn(then);
+        });
+    }
+
+    /** Once the page is full, it asks for nothing, only to learn whether there is more. */
+    private void readOn(Consumer<Page<T>> then) {
         int room = limit - found.size();
         boolean hasMore = leftSome || !cutShort.isEmpty();
         boolean isLate = !found.isEmpty() && exchange.reactor().loop().nowMs() - startedMs > PATIENCE_MS;
@@ -101,14 +112,14 @@ public final class FeedPager<T> {
         if ((unread.isEmpty() && cutShort.isEmpty()) || (room == 0 && hasMore) || isLate) {
             then.accept(new Page<>(found, new Cursor(turn, positions), hasMore || !unread.isEmpty()));
         } else if (endQuery != null && waves.hasBegun() && unread.size() > Waves.WIDEST) {
-            skipThoseAtTheirEnd(endQuery, () -> read(then));
+            skipThoseAtTheirEnd(endQuery, () -> readOn(then));
         } else {
             boolean isFirstVisit = !unread.isEmpty();
             List<Integer> wave = waves.next(isFirstVisit ? unread : cutShort, room == 0 ? Waves.WIDEST : room);
             if (isFirstVisit && room > 0) {
                 turn = (wave.getLast() + 1) % shards.size();
             }
-            readWave(wave, room / wave.size(), () -> read(then));
+            readWave(wave, room / wave.size(), () -> readOn(then));
         }
     }
 
@@ -134,26 +145,25 @@ public final class FeedPager<T> {
     }
 
     private void readWave(List<Integer> wave, int share, Runnable then) {
-        exchange.readApart(
-                wave.stream().map(shards::get).toList(),
-                each -> feed.query(positions[wave.get(each)], share),
-                answers -> {
-                    int[] left = {wave.size()};
-                    for (int each = 0; each < wave.size(); each++) {
-                        int index = wave.get(each);
-                        Run<T> run = feed.read(shards.get(index), answers.get(each));
-                        feed.mustWait(exchange, run.items, this::reached, mustWait -> {
-                            if (mustWait || (run.parentsEnd > 0 && positions[parentOf(index)] < run.parentsEnd)) {
-                                leftSome = true;
-                            } else {
-                                take(index, run, share);
-                            }
-                            if (--left[0] == 0) {
-                                then.run();
-                            }
-                        });
+        WaveRead<T> read = new WaveRead<>(exchange, feed, startedMs + PATIENCE_MS);
+        wave.forEach(index -> read.add(shards.get(index), positions[index]));
+        read.read(share, runs -> {
+            int[] left = {wave.size()};
+            for (int each = 0; each < wave.size(); each++) {
+                int index = wave.get(each);
+                Run<T> run = runs.get(each);
+                feed.mustWait(exchange, run.items, this::reached, mustWait -> {
+                    if (mustWait || (run.parentsEnd > 0 && positions[parentOf(index)] < run.parentsEnd)) {
+                        leftSome = true;
+                    } else {
+                        take(index, run, share);
+                    }
+                    if (--left[0] == 0) {
+                        then.run();
                     }
                 });
+            }
+        });
     }
 
     /** A shard that a split has made since the page began is at its start. */

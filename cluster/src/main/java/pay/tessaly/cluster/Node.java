@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,7 @@ public final class Node {
 
     private final Member self;
     private final Network network;
+    private final Supplier<Executor> workers;
     private final View view = new View();
     private final List<Reactor> reactors = new ArrayList<>();
     private final List<Relay> relays = new ArrayList<>();
@@ -91,6 +94,7 @@ public final class Node {
     public Node(NodeConfig config, Host host, List<SplitPlanner.Kind> splittable, StateMachine.Factory stateMachines) {
         self = config.self();
         network = host.network();
+        workers = host.workers();
         lastTime = new LastTime(host.disk(), host.workers().get());
         Loop system = host.loops().getFirst();
         clock = new ClusterClock(system, view.health(), new TimeWitnesses(system, lastTime.read()));
@@ -373,6 +377,11 @@ public final class Node {
 
     public ScatterGather scatterGather() {
         return scatterGather;
+    }
+
+    /** A thread that runs tasks in order, behind the reactors. */
+    public Executor newWorker() {
+        return workers.get();
     }
 
     public SettingsReach settingsReach() {

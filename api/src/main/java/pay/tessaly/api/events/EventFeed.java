@@ -14,9 +14,12 @@ import pay.tessaly.backoffice.events.EventsEnd;
 import pay.tessaly.backoffice.events.Kin;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 
 /** One page of events. */
 public final class EventFeed implements FeedPager.Feed<Event> {
@@ -72,6 +75,11 @@ public final class EventFeed implements FeedPager.Feed<Event> {
     }
 
     @Override
+    public int rowsPerItem() {
+        return Route.ROWS_PER_LISTED;
+    }
+
+    @Override
     public Encodable endQuery() {
         return new EventQuery.End();
     }
@@ -94,15 +102,14 @@ public final class EventFeed implements FeedPager.Feed<Event> {
     }
 
     private static void show(Exchange exchange, FeedPager.Page<Event> page) {
-        exchange.json(200, json -> {
+        Placement placement = exchange.placement();
+        exchange.respondInBulk(() -> new Response(200, Headers.JSON, Json.object(json -> {
             Json.objects(
                     json,
                     "events",
                     ReleaseOrder.beforeLaterRefunds(page.items()),
-                    event -> event.view(EventViews::of, exchange.placement().settings())
-                            .write(json));
-            json.writeStringProperty("next", page.next().text(exchange.placement()))
-                    .writeBooleanProperty("more", page.more());
-        });
+                    event -> event.view(EventViews::of, placement.settings()).write(json));
+            json.writeStringProperty("next", page.next().text(placement)).writeBooleanProperty("more", page.more());
+        })));
     }
 }

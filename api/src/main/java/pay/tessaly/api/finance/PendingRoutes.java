@@ -26,7 +26,7 @@ public final class PendingRoutes {
     public static final List<Route> ALL = List.of(
             new Route("POST", LEG + "/release", Access.CHECKOUT, PendingRoutes::release),
             new Route("GET", LEG + "/funds", Access.READ, PendingRoutes::read),
-            new Route("GET", "/v1/sellers/{seller}/pending-funds", Access.READ, PendingRoutes::list));
+            Route.listing("/v1/sellers/{seller}/pending-funds", Ledgers.MAX_LIMIT, PendingRoutes::list));
 
     private static final String UNTOLD = "the release is on its way to its checkout's shard; send it again";
 

@@ -21,8 +21,8 @@ import pay.tessaly.money.statement.Statement;
 public final class StatementRoutes {
     public static final List<Route> ALL = List.of(
             new Route("GET", "/v1/sellers/{seller}/balances", Access.READ, StatementRoutes::balances),
-            new Route("GET", "/v1/sellers/{seller}/statement", Access.READ, StatementRoutes::statement),
-            new Route("GET", "/v1/sellers/{seller}/payouts", Access.READ, StatementRoutes::payouts),
+            Route.listing("/v1/sellers/{seller}/statement", Ledgers.MAX_LIMIT, StatementRoutes::statement),
+            Route.listing("/v1/sellers/{seller}/payouts", Ledgers.MAX_LIMIT, StatementRoutes::payouts),
             new Route("GET", "/v1/checkouts/{id}/entries", Access.READ, CheckoutEntries::serve));
 
     private record Balance(String currency, Totals totals) {}

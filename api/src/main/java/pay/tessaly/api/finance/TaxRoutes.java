@@ -23,7 +23,7 @@ public final class TaxRoutes {
     public static final List<Route> ALL = List.of(
             new Route("PUT", "/v1/tax-remittances/{id}", Access.FINANCE, TaxRoutes::remit),
             new Route("GET", "/v1/tax-remittances/{id}", Access.READ, TaxRoutes::read),
-            new Route("GET", "/v1/tax-remittances", Access.READ, TaxRoutes::list));
+            Route.listing("/v1/tax-remittances", Ledgers.MAX_LIMIT, TaxRoutes::list));
 
     private static final HeldTax.Reading MORE_THAN_ANY_TAX = new HeldTax.Reading(BigInteger.TWO.pow(126), 0);
 

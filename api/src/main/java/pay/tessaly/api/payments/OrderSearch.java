@@ -30,7 +30,7 @@ import tools.jackson.core.JsonGenerator;
 /** Gathers one page of a search from several shards. Its cursor has a place in each, and 0 for the top. */
 final class OrderSearch {
     private static final int DEFAULT_LIMIT = 50;
-    private static final int MAX_LIMIT = 1000;
+    static final int MAX_LIMIT = 1000;
     private static final String SPLITTING = "a shard is being split";
 
     /** Together the shards are asked for at most this many pages' worth, and each for two hits at least. */

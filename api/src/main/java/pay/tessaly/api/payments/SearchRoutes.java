@@ -29,7 +29,7 @@ import pay.tessaly.money.statement.LedgerQuery;
 /** The calls that an index answers. */
 public final class SearchRoutes {
     public static final List<Route> ALL = List.of(
-            new Route("GET", "/v1/search/checkouts", Route.Access.READ, SearchRoutes::checkouts),
+            Route.listing("/v1/search/checkouts", OrderSearch.MAX_LIMIT, SearchRoutes::checkouts),
             new Route("GET", "/v1/search/payouts", Route.Access.READ, SearchRoutes::payouts),
             new Route("GET", "/v1/checkouts/{id}/refunds", Route.Access.READ, SearchRoutes::refunds));
 

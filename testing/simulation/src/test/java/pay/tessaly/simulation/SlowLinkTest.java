@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -25,6 +24,7 @@ class SlowLinkTest {
     private final World world =
             new World(time, Shape.small(time).withNodes(3, 0).withShards(2, 2).withLogSegmentBytes(1 << 20));
     private final Map<List<Machine>, Long> freeAtUs = new HashMap<>();
+    private final Set<Integer> statuses = new HashSet<>();
 
     @Test
     void theLinksAloneCauseNoElection() {
@@ -32,9 +32,9 @@ class SlowLinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "readers-on-a-slow-link-cause-elections", withExceptions = AssertionError.class)
     void readersOfTheJournalCauseNoElection() {
         assertThat(leadersBeside(64)).hasSize(SHARDS);
+        assertThat(statuses).containsOnly(200, 429);
     }
 
     /** Every shard and leader that was seen. */
@@ -66,6 +66,9 @@ class SlowLinkTest {
     }
 
     private void readOn() {
-        world.client().call("GET", "/v1/journal?limit=10000", "", _ -> time.afterMs(100, this::readOn));
+        world.client().call("GET", "/v1/journal?limit=10000", "", reply -> {
+            statuses.add(reply.status());
+            time.afterMs(100, this::readOn);
+        });
     }
 }
