@@ -23,11 +23,11 @@ plant trust-any-folder unshared-folder upload/Lease 'if (isRightStore)' 'if (tru
 plant sweep-needed-logs retention control/Sweeper 'neededFrom.getOrDefault(run, Long.MAX_VALUE)' Long.MAX_VALUE
 plant sweep-nothing retention control/ArchiveControl 'sweep(uplink);' ''
 plant leaders-circle-at-a-stop full-stop replica/LeadershipTransfer '!hasTriedUnwilling' true
-plant on-without-closing early-loss control/ArchiveControl 'well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.CLOSED' Stage.CLOSED
+plant on-without-closing early-loss control/ArchiveControl 'well, Stage.CLOSING' 'well, Stage.CLOSED'
 plant restore-lacks-answer take-over upload/ArchiveGate 'hasPassed(restsOnEntry) || ' 'true || '
 plant restore-lacks-call take-over gateway/CallGate 'if (gate.hasPassed(entry))' 'if (true)'
 plant restore-lacks-posted take-over leader/OutboxRelay 'gate().whenArchived(' 'gate().whenArchived(0, '
-plant count-before-the-base gates upload/ShardUploader 'hasBase && reaches > archived' 'reaches > archived'
+plant count-before-the-base gates upload/ShardUploader 'base != null && reaches > archived' 'reaches > archived'
 plant count-out-of-order gates upload/LogUploader 'upload.isDone = true;' \
   'upload.isDone = true; upload.lastEntries.forEach(Sender::onStored);'
 plant call-without-store-lease store-outage upload/ArchiveGate 'uplink != null && uplink.holdsLease(loop.nowMs())' true

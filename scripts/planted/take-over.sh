@@ -5,9 +5,8 @@ plant restore-reads-no-log take-over restore/Replay 'catchUp(shards, start.reach
 plant restore-acknowledges-nothing take-over restore/ArchiveRestore 'cut.acknowledge();' ''
 plant restore-outwaits-no-lease take-over restore/Succession 'store.foreground().sleep(Mark.LEASE_OVER_EVERYWHERE_MS);' ''
 plant restore-seals-nothing take-over restore/Succession 'store.putIfAbsent(old.names().sealed(), mark(newClusterId));' ''
-plant restore-takes-old-base take-over restore/ShardReplay 'entry < newest.entry() || next.run() != newest.log().run()' false
+plant restore-takes-old-base take-over restore/ShardReplay 'entry < newest.entry()' false 'next.run() != newest.log().run()' false
 plant child-has-own-stream take-over restore/Cut 'own > 0 || origin == null' true
 plant standby-acts take-over placement/StandbySetting 'return placement.settings().containsKey(NAME);' 'return false;'
 plant old-disks-unchecked archived-old-disks replica/RestartRule 'isBehindArchive = furthest().isBefore(archived);' ''
 plant segments-gap-unseen take-over upload/SegmentUploads 'next.from() == end ? next.to() : end' 'next.to()'
-plant base-before-its-segments take-over upload/ShardUploader 'hasLog, segments.allStored()' hasLog

@@ -73,7 +73,7 @@ final class UpCommand implements Callable<Integer> {
             OnInterrupt.close(cluster);
             System.out.println("Starting the simulated gateway and "
                     + Shard.inWords(state.ports().nodes()) + " nodes...");
-            cluster.start(true);
+            cluster.start(new LocalCluster.Archiving(null, false));
             controls.serve(new Sandbox(cluster, state.secrets().gatewayKey()));
             printWelcome(cluster, state.secrets().adminKey());
             reportCrashes(cluster);

@@ -137,11 +137,9 @@ public final class NodeCommand implements Callable<Integer> {
     private void acceptLossIfNamed(LossConsent consent, Host host, View view) {
         ArchiveSetting archive = view.hasPlacement() ? ArchiveSetting.of(view.placement()) : null;
         boolean isNamed = consent.redeem(host, options.acceptedLosses);
-        if (!options.acceptedLosses.isEmpty()
-                && archive != null
-                && archive.stage().isComplete()) {
+        if (!options.acceptedLosses.isEmpty() && archive != null && archive.stage() != ArchiveSetting.Stage.COPYING) {
             LOG.error(
-                    "--accept-data-loss is refused while the archive is on; `tpay restore --take-over` loses nothing");
+                    "--accept-data-loss is refused, since it would spoil the archive; use `tpay restore --take-over`");
         } else if (isNamed) {
             LOG.warn("the loss of data that halted this node's shards is accepted");
         } else if (!options.acceptedLosses.isEmpty()) {

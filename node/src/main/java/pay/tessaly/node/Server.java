@@ -12,10 +12,13 @@ import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.archive.control.CutPlan;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.engine.backup.BarrierQuery;
+import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
@@ -24,6 +27,7 @@ import pay.tessaly.engine.leader.ShardContext;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.part.ShardLeader;
 import pay.tessaly.engine.part.ShardMachine;
+import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
 import pay.tessaly.money.part.ShardState;
@@ -61,6 +65,8 @@ public final class Server {
 
         meters = new NodeMeters(host);
         node = new Node(config.node(), host, ShardKinds.SPLITTABLE, this::stateMachine);
+        node.archive()
+                .cutBy(new CutPlan(CutOrder::of, placement -> new Instruction.Cut(BarrierQuery.bookmark(placement))));
         gateways = new NodeGateways(config, dialer, node, meters, feedSorter);
         gateways.start();
         new LossPause(

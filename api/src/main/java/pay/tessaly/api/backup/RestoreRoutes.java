@@ -29,7 +29,7 @@ public final class RestoreRoutes {
     private RestoreRoutes() {}
 
     public static List<Route> all(Function<String, ObjectStore> archives) {
-        StandbyPromotion standby = new StandbyPromotion(archives);
+        StandbyPromotion standby = new StandbyPromotion(archives, new UnarchivedPayments());
         return List.of(
                 new Route("GET", "/v1/restore", Route.Access.READ, RestoreRoutes::show),
                 new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, exchange -> promote(exchange, standby)),
@@ -73,9 +73,10 @@ public final class RestoreRoutes {
     }
 
     private static void promote(Exchange exchange, StandbyPromotion standby) {
+        Fields body = Fields.parseIfAny(exchange, Set.of("recover"));
         Runnable show = () -> exchange.json(200, json -> writeStage(exchange, json));
         if (StandbySetting.isOn(exchange.placement())) {
-            standby.promote(exchange, show);
+            standby.promote(exchange, body, () -> lift(exchange, Intake.CHECKOUTS, show));
         } else {
             lift(exchange, Intake.CHECKOUTS, show);
         }
@@ -194,9 +195,7 @@ public final class RestoreRoutes {
     private static void requireRestored(Exchange exchange) {
         if (StandbySetting.isOn(exchange.placement())) {
             throw new Problem(
-                    409,
-                    "not_promoted",
-                    "this cluster was restored from an archive and has nothing to recover; it waits for `tpay promote`");
+                    409, "not_promoted", "this cluster was restored from an archive, and waits for `tpay promote`");
         }
         if (stage(exchange) == RecoveryStage.LIVE) {
             throw Problem.notFound("this cluster isn't recovering from a restore");

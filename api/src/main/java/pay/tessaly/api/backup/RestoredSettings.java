@@ -18,21 +18,26 @@ public final class RestoredSettings {
 
     private RestoredSettings() {}
 
-    /** Any credential or webhook may have been withdrawn since the backup, so none works until an admin vouches for it. */
     public static Map<String, String> of(Manifest backup) {
         Placement old = backup.placement();
+        Map<String, String> settings = forRecovery(old, backup.takenAtMs());
+        Map<Integer, Long> ends = new HashMap<>();
+        backup.parts().forEach(part -> ends.put(part.shard(), part.taken().historyEnd()));
+        new RestorePoint(old.clusterId(), backup.takenAtMs(), ends).addTo(old, settings);
+        return settings;
+    }
+
+    /** Any credential or webhook may have been withdrawn since the copy, so none works until an admin vouches for it. */
+    public static Map<String, String> forRecovery(Placement old, long copiedAtMs) {
         Map<String, String> settings = new TreeMap<>(ApiKey.suspendAll(old.settings()));
         settings.putAll(CallbackSecrets.DISTRUSTED);
         settings.putAll(WebhookSuspension.ofAll(old));
         // A cluster that hadn't resumed may know no more than its own backup did.
-        long knownUpToMs = RecoveryStage.of(old).hasResumed() ? backup.takenAtMs() : RecoveryStage.backupAtMs(old);
+        long knownUpToMs = RecoveryStage.of(old).hasResumed() ? copiedAtMs : RecoveryStage.backupAtMs(old);
         settings.put(RecoveryStage.SETTING, Long.toString(knownUpToMs));
         for (Intake kind : Intake.values()) {
             settings.put(kind.setting(), pause(!lifted(old, kind).isEmpty()));
         }
-        Map<Integer, Long> ends = new HashMap<>();
-        backup.parts().forEach(part -> ends.put(part.shard(), part.taken().historyEnd()));
-        new RestorePoint(old.clusterId(), backup.takenAtMs(), ends).addTo(old, settings);
         return settings;
     }
 

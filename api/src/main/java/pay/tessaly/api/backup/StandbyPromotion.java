@@ -2,10 +2,14 @@ package pay.tessaly.api.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ObjectStore;
@@ -13,26 +17,68 @@ import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.restore.Promotion;
+import pay.tessaly.engine.recovery.RecoveryStage;
 
-/** Promotes a cluster that was restored from an archive. It has lost nothing, so it is live at once. */
-record StandbyPromotion(Function<String, ObjectStore> archives) {
+/** Promotes a cluster that was restored from an archive. One that has lost nothing is live at once. */
+record StandbyPromotion(Function<String, ObjectStore> archives, UnarchivedPayments unarchived) {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyPromotion.class);
     private static final long STORE_LIMIT_MS = 5000;
 
-    void promote(Exchange exchange, Runnable then) {
+    void promote(Exchange exchange, Fields body, Runnable then) {
         Placement placement = exchange.placement();
         long predecessor = StandbySetting.predecessor(placement)
                 .orElseThrow(() -> new Problem(
                         409,
                         "drill",
                         "this cluster is a drill, and the original may have gone on; restore again with --take-over"));
+        boolean isRecovering = !RecoveryStage.of(placement).hasResumed();
+        Consumer<Boolean> decided = recovers -> claim(exchange, predecessor, () -> {
+            if (recovers) {
+                beginRecovery(exchange, () -> endStandby(exchange, then));
+            } else {
+                endStandby(exchange, then);
+            }
+        });
+        if (isRecovering && body.has("recover") && !body.flag("recover")) {
+            throw body.invalid(
+                    "recover", "can't be false, since this archive is known to lack its cluster's last payments");
+        } else if (isRecovering || body.has("recover")) {
+            decided.accept(!isRecovering && body.flag("recover"));
+        } else {
+            unarchived.find(exchange, decided);
+        }
+    }
+
+    private static void beginRecovery(Exchange exchange, Runnable then) {
+        LOG.warn("the archive may lack payments that its cluster made, so this one recovers them first");
+        new DirectoryWrites(exchange).revise("", StandbyPromotion::recoveryOf, then);
+    }
+
+    private static Map<String, String> recoveryOf(Placement standby) {
+        if (!StandbySetting.isOn(standby) || !RecoveryStage.of(standby).hasResumed()) {
+            return Map.of();
+        }
+        Map<String, String> changes = RestoredSettings.forRecovery(standby, StandbySetting.archivedUpToMs(standby));
+        RecoveryStage.carriedOver(standby, standby.clusterId()).keySet().forEach(name -> changes.put(name, ""));
+        return changes;
+    }
+
+    private static void endStandby(Exchange exchange, Runnable then) {
+        exchange.configure(StandbySetting.NAME, "", () -> {
+            LOG.info("the key {} promoted this cluster", exchange.keyName());
+            exchange.onceSpread(then);
+        });
+    }
+
+    private void claim(Exchange exchange, long predecessor, Runnable then) {
+        Placement placement = exchange.placement();
         ArchiveSetting archive = requireNonNull(ArchiveSetting.of(placement));
         Loop loop = exchange.reactor().loop();
         var claim = new Promotion(archives.apply(archive.url()), placement, archive).claim(predecessor, loop.wallMs());
         ObjectStore.then(
                 claim,
                 loop,
-                outcome -> exchange.run(() -> onClaim(exchange, outcome, then)),
+                outcome -> exchange.run(() -> onClaim(outcome, then)),
                 failure -> refuse(exchange, String.valueOf(failure.getMessage())));
         loop.schedule(STORE_LIMIT_MS, () -> {
             if (!claim.isDone()) {
@@ -47,13 +93,9 @@ record StandbyPromotion(Function<String, ObjectStore> archives) {
         });
     }
 
-    private static void onClaim(Exchange exchange, Promotion.Outcome outcome, Runnable then) {
+    private static void onClaim(Promotion.Outcome outcome, Runnable then) {
         switch (outcome) {
-            case CLAIMED ->
-                exchange.configure(StandbySetting.NAME, "", () -> {
-                    LOG.info("the key {} promoted this cluster", exchange.keyName());
-                    exchange.onceSpread(then);
-                });
+            case CLAIMED -> then.run();
             case ARCHIVE_NOT_WHOLE -> throw Problem.unavailable("the cluster has yet to store each of its shards");
             case SUPERSEDED ->
                 throw new Problem(

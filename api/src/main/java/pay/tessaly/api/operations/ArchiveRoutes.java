@@ -21,7 +21,7 @@ import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.json.Json;
 import tools.jackson.core.JsonGenerator;
 
-/** Turning the archive on, and looking at it. */
+/** Turning the archive on, choosing whether to wait for it, and looking at it. */
 record ArchiveRoutes(ArchiveControl archive) {
     private static final String PATH = "/v1/cluster/archive";
     private static final int MAX_URL_CHARS = 1024;
@@ -34,7 +34,7 @@ record ArchiveRoutes(ArchiveControl archive) {
     }
 
     private void enable(Exchange exchange) {
-        Fields body = exchange.body(Set.of("url", "replace"));
+        Fields body = exchange.body(Set.of("url", "replace", "wait"));
         String url = body.text("url");
         if (url.isEmpty() || url.length() > MAX_URL_CHARS || url.chars().anyMatch(Character::isISOControl)) {
             throw Problem.invalid("url", "must be 1 to " + MAX_URL_CHARS + " characters, none of them a control");
@@ -45,12 +45,20 @@ record ArchiveRoutes(ArchiveControl archive) {
         }
         boolean replaces = body.flag("replace");
         exchange.requireLevel(FeatureLevel.V0_5);
+        ArchiveSetting old = ArchiveSetting.of(exchange.placement());
+        boolean waits = body.has("wait")
+                ? body.flag("wait")
+                : (old == null || !old.stage().trails());
         Predicate<Placement> isDone = placement -> !replaces && isAt(placement, url);
         if (isDone.test(exchange.placement())) {
-            show(exchange);
+            if (body.has("wait")) {
+                new DirectoryWrites(exchange)
+                        .revise(ArchiveSetting.NAME, placement -> switched(placement, waits), () -> show(exchange));
+            } else {
+                show(exchange);
+            }
             return;
         }
-        ArchiveSetting old = ArchiveSetting.of(exchange.placement());
         archive.open(
                 url,
                 obstacle -> exchange.resume(() -> {
@@ -60,9 +68,24 @@ record ArchiveRoutes(ArchiveControl archive) {
                                     ArchiveSetting.NAME,
                                     placement -> isDone.test(placement)
                                             ? Map.of()
-                                            : change(archive.newEpoch(placement, url)),
+                                            : change(archive.newEpoch(placement, url, waits)),
                                     () -> leave(old, exchange));
                 }));
+    }
+
+    /** It needs no store, since it is the way out while that is down. */
+    private static Map<String, String> switched(Placement placement, boolean waits) {
+        ArchiveSetting setting = ArchiveSetting.of(placement);
+        if (setting == null || waits != setting.stage().trails()) {
+            return Map.of();
+        }
+        if (waits && !setting.stage().protects()) {
+            throw new Problem(
+                    409,
+                    "archive_in_use",
+                    "payments can wait for the archive only once it has caught up; `tpay archive status` says how far it is");
+        }
+        return change(setting.switched());
     }
 
     private void leave(@Nullable ArchiveSetting old, Exchange exchange) {
@@ -102,8 +125,13 @@ record ArchiveRoutes(ArchiveControl archive) {
                         ArchiveSetting.NAME,
                         placement -> {
                             ArchiveSetting setting = ArchiveSetting.of(placement);
-                            if (setting != null && setting.stage().isComplete()) {
-                                throw new Problem(409, "archive_in_use", "the archive is on, and can't be turned off");
+                            if (setting != null
+                                    && (setting.stage().isComplete()
+                                            || setting.stage().isSwitchUnrecorded())) {
+                                throw new Problem(
+                                        409,
+                                        "archive_in_use",
+                                        "an archive that passes for complete can't be turned off; let `tpay archive trail` finish first");
                             }
                             return setting == null ? Map.of() : change(setting.at(Stage.OFF));
                         },
@@ -123,6 +151,7 @@ record ArchiveRoutes(ArchiveControl archive) {
         json.writeStringProperty("state", Json.name(stage == Stage.CLOSED ? Stage.CLOSING : stage));
         if (status != null) {
             json.writeStringProperty("url", status.setting().url())
+                    .writeBooleanProperty("wait", !stage.trails())
                     .writeNumberProperty("lag_ms", status.lagMs())
                     .writeNumberProperty("history_left_bytes", status.historyLeft())
                     .writePOJOProperty("shards_left", status.shardsLeft())

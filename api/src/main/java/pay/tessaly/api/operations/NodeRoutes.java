@@ -8,7 +8,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.Exposition;
 import pay.tessaly.engine.metrics.Metric;
@@ -63,8 +62,9 @@ public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
     private void addArchive(Loop loop, Readings readings) {
         Uplink uplink = node.archive().uplink(loop);
         if (uplink != null) {
-            readings.add(Metric.ARCHIVE_ON, uplink.setting().stage() == ArchiveSetting.Stage.ON ? 1 : 0);
+            readings.add(Metric.ARCHIVE_ON, uplink.setting().stage().protects() ? 1 : 0);
             readings.add(Metric.ARCHIVE_LAG, uplink.lagMs(loop.nowMs()));
+            node.archive().cutAgeMs(loop.nowMs()).ifPresent(ageMs -> readings.add(Metric.ARCHIVE_CUT_AGE, ageMs));
         }
     }
 

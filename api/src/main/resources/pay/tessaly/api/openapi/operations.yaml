@@ -39,7 +39,8 @@ calls:
     summary: Turn the archive on
     description: >-
       Every member first tests the store, and one that can't use it brings 422 `unusable_store`. The old history is then
-      uploaded while payments go on. The cluster is protected once `state` is `on`.
+      uploaded while payments go on. The cluster is protected once `state` is `on` or `trailing`.
+      With the present `url`, it only changes whether payments `wait`, and needs no store.
     body: ArchiveRequest
     answers: {200: Archive}
   DELETE /v1/cluster/archive:
@@ -170,7 +171,11 @@ calls:
   POST /v1/restore/promote:
     operationId: promote
     summary: Declare that a restored cluster is the live one
-    description: After a take-over from an archive it is `live` at once. A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted.
+    description: >-
+      After a take-over it gets 503 until the gateways' feeds are read. It is then `live`, or `replaying` if the archive may lack payments.
+      A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted.
+    body: Promotion
+    bodiless: true
     answers: {200: Promoted}
   POST /v1/restore/book:
     operationId: bookLostPayments
@@ -329,20 +334,26 @@ schemas:
     properties:
       url: {type: string, minLength: 1, maxLength: 1024, description: '`s3://BUCKET/PREFIX?endpoint=URL&region=REGION`, or the full path of a folder that all nodes share.'}
       replace: {type: boolean, description: Give up the archive that the cluster has. Nothing protects it until the new one is on.}
+      wait: {type: boolean, description: 'If false, a restore loses what the store lacks, which is everything since it failed. The default is no change, or true for a first archive.'}
   Archive:
     type: object
     required: [state]
     properties:
       state:
         type: string
-        enum: ['off', copying, closing, 'on']
+        enum: ['off', copying, closing, 'on', opening, open, catching_up, trailing]
         description: Nothing waits for the store while it is `copying`. The other fields are absent while it is `off`.
       url: {type: string}
-      lag_ms: {type: integer, minimum: 0, description: 'How long the oldest entry has waited, or the store has been silent.'}
+      wait: {type: boolean, description: Whether payments are meant to wait for it.}
+      lag_ms: {type: integer, minimum: 0, description: 'How long the oldest entry has waited, or the store has been silent. If nothing waits, how much a restore would lose.'}
       history_left_bytes: {type: integer, minimum: 0, description: Old history that is still to be uploaded.}
       shards_left: {type: array, items: {type: integer}, description: Shards that have no leader or whose leader has yet to catch the archive up.}
       nodes_left: {type: array, items: {$ref: Id}, description: Members that are down or have yet to hear of this state.}
       problems: {type: array, items: {$ref: ArchiveProblem}}
+  Promotion:
+    type: object
+    properties:
+      recover: {type: boolean, description: 'Whether the archive may lack payments. If it is given, the feeds aren''t waited for.'}
   ArchiveProblem:
     type: object
     required: [node, detail]

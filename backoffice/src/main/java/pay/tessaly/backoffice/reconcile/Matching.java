@@ -88,6 +88,7 @@ final class Matching {
     private final WaitingRecords records;
     private final RowTicker ticker;
 
+    private Consumer<OperationRef> onOpenSaga = _ -> {};
     private long matched;
     private Sums matchedSums = new Sums();
     private List<Difference> found = new ArrayList<>();
@@ -140,6 +141,11 @@ final class Matching {
         while (cursors.size() < gateways) {
             cursors.add(new FeedCursor(cursors.size()));
         }
+    }
+
+    /** The listener gets each row that is found waiting for its open saga. */
+    void onOpenSaga(Consumer<OperationRef> listener) {
+        onOpenSaga = listener;
     }
 
     List<FeedCursor> cursors() {
@@ -332,6 +338,7 @@ final class Matching {
             return reportOnceScanned(straggler, ref, endedLeg);
         }
         if (books.isOpen(sagaKey)) {
+            onOpenSaga.accept(ref);
             if (isDueForTick(straggler) && books instanceof CheckoutBooks checkouts) {
                 tick(straggler, sagaKey, action -> {
                     if (checkouts.shard().find(sagaKey) instanceof Checkout open) {

@@ -22,6 +22,9 @@ public sealed interface ReconcileQuery extends Encodable {
 
     record Status() implements ReconcileQuery {}
 
+    /** For a standby: gives whether it has judged a row of a payment that its archive lacks. Since V0_5. */
+    record HasUnarchived() implements ReconcileQuery {}
+
     /** Gives the positions of the gateways whose feeds the shard reads, each behind its number. */
     record Positions() implements ReconcileQuery {}
 
@@ -56,6 +59,7 @@ public sealed interface ReconcileQuery extends Encodable {
             case SortedFor(int shards, ReconcileQuery rows) ->
                 rows.write(out.number(13).number(shards));
             case Status() -> out.number(1);
+            case HasUnarchived() -> out.number(30);
             case Positions() -> out.number(10);
             case ListBreaks(int afterNumber, boolean onlyOpen, int limit) ->
                 out.number(2).number(afterNumber).flag(onlyOpen).number(limit);
@@ -75,6 +79,7 @@ public sealed interface ReconcileQuery extends Encodable {
         return switch (tag) {
             case 0 -> new Rows(in.count(), in.count(), in.number());
             case 1 -> new Status();
+            case 30 -> new HasUnarchived();
             case 13 -> readSortedFor(in);
             case 10 -> new Positions();
             case 11 -> new SubtreeRows(in.count(), in.count(), in.number());

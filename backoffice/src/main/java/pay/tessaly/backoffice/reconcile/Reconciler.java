@@ -55,6 +55,7 @@ final class Reconciler implements Duty {
     private final BackgroundPace pace;
     private final Matching matching;
     private final Mending mending;
+    private final UnarchivedRows unarchived;
     private final FailureTotals failures;
     private final ResolvedRows resolvedRows;
     private final FailureCourier courier;
@@ -98,6 +99,10 @@ final class Reconciler implements Duty {
                 this::propose);
         matching = new Matching(
                 context.history(), state, references, context.feeds().size(), this::propose, courier, startedMs);
+        unarchived = new UnarchivedRows(state);
+        if (leader.gate().isStandby()) {
+            matching.onOpenSaga(unarchived::notice);
+        }
         var witness = new FeedWitness(matching, context.feeds(), state.breaks(), () -> committedUpToMs);
         stopWitnessing = context.shardFeed().attach(witness);
         stopMeasuring = context.meters().watch(this::measure);
@@ -190,7 +195,7 @@ final class Reconciler implements Duty {
         Placement placement = reactor.view().placement();
         int series = Break.seriesOf(placement.clusterId());
         boolean awaits = state.breaks().series() != series
-                && !RecoveryStage.of(placement).hasResumed()
+                && (!RecoveryStage.of(placement).hasResumed() || leader.gate().isStandby())
                 && !ownership().isFilling();
         if (awaits && !proposedSeries) {
             proposedSeries = true;
@@ -326,6 +331,8 @@ final class Reconciler implements Duty {
             case ReconcileQuery.SortedFor asked
             when asked.shards() > sortedFor -> Answer.unavailable("this node has yet to learn of a split");
             case ReconcileQuery.FindBreak(int number) -> redirectBreak(number);
+            case ReconcileQuery.HasUnarchived _
+            when committedUpToMs == Matching.NEVER -> Answer.unavailable("a new leader is reading the feeds");
             default -> null;
         };
         reply.accept(refusal != null ? refusal : Answer.ok(answer(query)::writeReply));
@@ -346,6 +353,7 @@ final class Reconciler implements Duty {
                                 ? reader(gateway).batch(RelayTree.subtree(top), afterSeq)
                                 : unknownFeed(afterSeq));
             case ReconcileQuery.RelayedRows asked -> relayRows(asked);
+            case ReconcileQuery.HasUnarchived() -> Reply.of(out -> out.flag(unarchived.exist()));
             case ReconcileQuery.Status() -> Reply.of(status());
             case ReconcileQuery.Positions() ->
                 Reply.of(out -> out.list(

@@ -78,7 +78,19 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     private void fromArchive(String url, NodeFolders folders) throws IOException {
-        Placement placement = new RestoreFromArchive(url, cluster, folders).restore(takesOver);
+        RestoreFromArchive.Restored restored = new RestoreFromArchive(url, cluster, folders).restore(takesOver);
+        Placement placement = restored.placement();
+        if (restored.lacksAfter() != null) {
+            System.out.printf(
+                    "The cluster didn't wait for this archive, which may lack what came after %s.%n",
+                    restored.lacksAfter());
+            if (takesOver) {
+                explainRecovery(placement, restored.lacksAfter());
+                System.out.println(
+                        "The seal doesn't stop an old node that can't reach the store, so replace the gateways' keys too.");
+                return;
+            }
+        }
         System.out.printf(
                 takesOver
                         ? "Restored cluster %s, with all that it had confirmed.%n"
@@ -95,10 +107,12 @@ public final class RestoreCommand implements Callable<Integer> {
         if (takesOver || cluster != null) {
             throw CommandFailure.misuse("--take-over and --cluster are for an archive, and " + source + " is a backup");
         }
-        Placement placement = restore.into(folders);
-        System.out.printf(
-                "Restored cluster %s as of %s.%n",
-                placement.clusterName(), Instant.ofEpochMilli(restore.manifest().takenAtMs()));
+        explainRecovery(
+                restore.into(folders), Instant.ofEpochMilli(restore.manifest().takenAtMs()));
+    }
+
+    private void explainRecovery(Placement placement, Instant asOf) {
+        System.out.printf("Restored cluster %s as of %s.%n", placement.clusterName(), asOf);
         listNodes(placement);
         System.out.println("""
                 Start each node on its folder; don't run init. The cluster answers reads, and does nothing else yet.

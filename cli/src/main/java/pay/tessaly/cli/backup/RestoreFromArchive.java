@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Folders;
@@ -44,8 +45,11 @@ final class RestoreFromArchive {
         return value;
     }
 
-    Placement restore(boolean takesOver) throws IOException {
-        Placement old = archive.placement();
+    /** @param lacksAfter null if it has all that the cluster confirmed */
+    record Restored(Placement placement, @Nullable Instant lacksAfter) {}
+
+    Restored restore(boolean takesOver) throws IOException {
+        Placement old = archive.source().placement();
         folders.check(old);
         Disk work = openCache();
         try {
@@ -58,7 +62,7 @@ final class RestoreFromArchive {
             if (takesOver) {
                 Folders.delete(cache);
             }
-            return restored;
+            return new Restored(restored, copy.source().isComplete() ? null : Instant.ofEpochMilli(copy.endMs()));
         } catch (CorruptException damage) {
             throw new CommandFailure(damage.getMessage() + "; delete " + cache + ", and try again", damage);
         }

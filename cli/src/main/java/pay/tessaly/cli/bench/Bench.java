@@ -31,7 +31,7 @@ record Bench(
         @Nullable CpuSet nodeCpus,
         @Nullable Path keep,
         boolean tls,
-        boolean archive,
+        LocalCluster.@Nullable Archiving archive,
         Conditions conditions) {
     private static final Duration USUAL_KEY_TTL = Duration.ofHours(24);
     private static final JsonMapper JSON = JsonMapper.builder()

@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Founding.Shape;
+import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.ShardOptions;
 import pay.tessaly.load.workload.Workload;
 import picocli.CommandLine.Command;
@@ -64,6 +65,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--archive", description = "Wait for an archive, in a folder beside the nodes' data.")
     private boolean archive;
 
+    @Option(names = "--trailing", description = "Keep that archive, but don't wait for it.")
+    private boolean trailing;
+
+    @Option(names = "--bucket", paramLabel = "URL", description = "Keep that archive in this bucket instead.")
+    private @Nullable String bucket;
+
     @Option(names = "--gateway-http1", description = "The gateway speaks only HTTP/1.1. Not with --tls.")
     private boolean gatewayHttp1;
 
@@ -110,7 +117,7 @@ public final class BenchCommand implements Callable<Integer> {
                 cpus.pinTools(),
                 keep,
                 tls,
-                archive,
+                archive || trailing || bucket != null ? new LocalCluster.Archiving(bucket, trailing) : null,
                 new Conditions(
                         conditions.topology(nodes), conditions.slowNode(nodes, workload.durationS()), gatewayHttp1));
         if (json != null) {

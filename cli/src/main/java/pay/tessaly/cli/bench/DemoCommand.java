@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.Founding.Shape;
+import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.load.report.Report;
 import pay.tessaly.load.workload.Workload;
 import picocli.CommandLine.Command;
@@ -30,7 +31,14 @@ public final class DemoCommand implements Callable<Integer> {
 
                 """, Math.round(workload.durationS()), CHECKOUTS_PER_SECOND);
         Report report = new Bench(
-                        workload, CHECKOUTS_PER_SECOND, Shape.SMALLEST, null, keep, false, true, Conditions.IDEAL)
+                        workload,
+                        CHECKOUTS_PER_SECOND,
+                        Shape.SMALLEST,
+                        null,
+                        keep,
+                        false,
+                        new LocalCluster.Archiving(null, false),
+                        Conditions.IDEAL)
                 .run(List.of())
                 .report();
         report.print(System.out);

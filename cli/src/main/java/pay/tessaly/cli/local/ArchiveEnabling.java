@@ -6,9 +6,11 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Turns a cluster's archive on, and waits until it protects the cluster. */
 public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
@@ -33,7 +35,7 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
     }
 
     /** For the nodes of {@code up}, {@code demo} and {@code bench}. An archive that was deleted is made anew, and a half-made one is waited for. */
-    void keepIn(Path folder) throws InterruptedException {
+    void keepIn(Path folder, boolean trails) throws InterruptedException {
         boolean isEmpty;
         try (Stream<Path> content = Files.list(Files.createDirectories(folder.resolve(LOCAL_FOLDER)))) {
             isEmpty = content.findAny().isEmpty();
@@ -44,7 +46,7 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
         ArchiveReport report = report();
         boolean isThere = report.json().path("url").asString("").equals(url);
         if (report.isOff() || isThere) {
-            enable(url, isThere && isEmpty);
+            enable(url, isThere && isEmpty, trails);
         }
     }
 
@@ -70,16 +72,33 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
         return folder.toString();
     }
 
-    /** @param replaces whether an archive that the cluster has is given up for it */
-    public ArchiveReport enable(String url, boolean replaces) throws InterruptedException {
-        String body = JsonMapper.shared()
-                .createObjectNode()
-                .put("url", url)
-                .put("replace", replaces)
-                .toString();
-        ArchiveReport report = new ArchiveReport(cluster.send("PUT", ArchiveReport.PATH, body));
+    /**
+     * @param replaces whether an archive that the cluster has is given up for it
+     * @param trails whether nothing is to wait for it. Otherwise it is of the kind that the cluster has, if any
+     */
+    public ArchiveReport enable(String url, boolean replaces, boolean trails) throws InterruptedException {
+        ObjectNode body = JsonMapper.shared().createObjectNode().put("url", url).put("replace", replaces);
+        return putAndAwait(trails ? body.put("wait", false) : body, ArchiveReport::isOn);
+    }
+
+    /** To stop waiting needs no store, so that doesn't wait for the store either. */
+    public ArchiveReport setWaiting(boolean waits) throws InterruptedException {
+        ArchiveReport before = report();
+        if (before.isOff()) {
+            throw new CommandFailure("the cluster has no archive; `tpay archive enable` turns one on");
+        }
+        return putAndAwait(
+                JsonMapper.shared()
+                        .createObjectNode()
+                        .put("url", before.json().path("url").asString())
+                        .put("wait", waits),
+                waits ? ArchiveReport::isOn : ArchiveReport::hasStoppedWaiting);
+    }
+
+    private ArchiveReport putAndAwait(JsonNode body, Predicate<ArchiveReport> isDone) throws InterruptedException {
+        ArchiveReport report = new ArchiveReport(cluster.send("PUT", ArchiveReport.PATH, body.toString()));
         long shownNanos = System.nanoTime();
-        while (!report.isOn()) {
+        while (!isDone.test(report)) {
             Thread.sleep(POLL);
             report = report();
             if (System.nanoTime() - shownNanos > PROGRESS_EVERY.toNanos()) {

@@ -13,9 +13,14 @@ public record ArchiveReport(JsonNode json) {
         return state().equals("off");
     }
 
-    /** Whether a restore would lose nothing that was confirmed. */
+    /** Whether it can be restored, and is on its way to no other state. */
     public boolean isOn() {
-        return state().equals("on");
+        return state().equals("on") || state().equals("trailing");
+    }
+
+    /** Whether checkouts go on without it. */
+    public boolean hasStoppedWaiting() {
+        return List.of("open", "catching_up", "trailing").contains(state());
     }
 
     public boolean hasProblems() {
@@ -33,7 +38,16 @@ public record ArchiveReport(JsonNode json) {
             case "on" ->
                 archive + " is on, and " + json.path("lag_ms").asLong() + " ms behind."
                         + (hasProblems() ? " Payments wait for it wherever a node that can't use it leads." : "");
-            default -> archive + " is being turned on, and protects nothing yet. " + stillAwaited();
+            case "trailing" ->
+                archive + " trails the cluster. Nothing waits for it, and a restore would lose the last "
+                        + json.path("lag_ms").asLong() + " ms.";
+            case "opening" -> archive + " is about to trail the cluster, once every leader has heard of that.";
+            case "open" ->
+                archive
+                        + " hasn't recorded that checkouts no longer wait for it. Refunds and payouts wait until it has.";
+            case "catching_up" ->
+                archive + " is catching up. Nothing waits for it, and it protects nothing new yet. " + stillAwaited();
+            default -> archive + " is being turned on, and doesn't have everything yet. " + stillAwaited();
         };
     }
 
@@ -46,6 +60,9 @@ public record ArchiveReport(JsonNode json) {
                 json.path("nodes_left").valueStream().map(JsonNode::asString).collect(Collectors.joining(", "));
         if (!nodes.isEmpty()) {
             return "It waits for " + nodes + "; a member that is down must be started or removed.";
+        }
+        if (json.path("shards_left").isEmpty() && hasStoppedWaiting()) {
+            return "It waits for its first cut.";
         }
         return json.path("shards_left").isEmpty()
                 ? "Uploads are " + json.path("lag_ms").asLong() + " ms behind, and must keep within 2 s."

@@ -74,6 +74,9 @@ public final class LocalCluster implements Closeable {
         }
     }
 
+    /** @param bucket null for a folder beside the nodes' data */
+    public record Archiving(@Nullable String bucket, boolean trails) {}
+
     /** More arguments and environment variables for one node. */
     public record Extras(List<String> arguments, Map<String, String> variables) {}
 
@@ -119,18 +122,21 @@ public final class LocalCluster implements Closeable {
 
     /** Starts every process, founds the cluster unless its data exists, and returns once every node is ready. */
     public Survival start() throws InterruptedException {
-        return start(false);
+        return start(null);
     }
 
-    /** @param archives whether it keeps an archive in its folder */
-    public Survival start(boolean archives) throws InterruptedException {
+    public Survival start(@Nullable Archiving archiving) throws InterruptedException {
         processes().forEach(Child::start);
         Founding founding = new Founding(START_TIMEOUT, this::requireNoCrash, System.out::println);
         Survival survival = founding.init(admin(nodes.getFirst()), spec.shape()).survival();
-        if (archives) {
+        if (archiving != null) {
             // First, since no shard starts while an archive that is on is missing.
-            ArchiveEnabling.during(founding, admin(nodes.getFirst()), System.out::println)
-                    .keepIn(spec.folder());
+            var enabling = ArchiveEnabling.during(founding, admin(nodes.getFirst()), System.out::println);
+            if (archiving.bucket == null) {
+                enabling.keepIn(spec.folder(), archiving.trails);
+            } else {
+                enabling.enable(archiving.bucket, false, archiving.trails);
+            }
         }
         for (LocalNode node : nodes) {
             founding.awaitReady(admin(node));

@@ -25,27 +25,55 @@ public final class ArchiveCommand extends RemoteCommand {
                             names = "--replace",
                             description = "Give up the archive that the cluster has, as when its store is lost."
                                     + " Nothing protects the cluster until the new one is on.")
-                    boolean replace)
+                    boolean replace,
+            @Option(
+                            names = "--trailing",
+                            description =
+                                    "Let nothing wait for it. A restore then loses the last seconds, and needs `tpay recover`.")
+                    boolean trailing)
             throws InterruptedException {
-        ArchiveReport report = new ArchiveEnabling(
-                        (method, path, json) ->
-                                remote().send(method, path, json).json(),
-                        System.err::println)
-                .enable(ArchiveEnabling.addressOf(url), replace);
+        return say(enabling().enable(ArchiveEnabling.addressOf(url), replace, trailing));
+    }
+
+    @Command(
+            name = "trail",
+            description = {
+                "Stop waiting for the archive, even while its store is down.",
+                "A restore then loses the last seconds, or all since the store failed."
+            })
+    int trail() throws InterruptedException {
+        ArchiveReport report = enabling().setWaiting(false);
+        System.err.println(
+                "From now on a restore loses what the store lacks: a few seconds, or everything since it failed if it is down.\n"
+                        + "If the cluster is lost before the store is back, promote its successor with --recover.");
+        return say(report);
+    }
+
+    @Command(
+            name = "wait",
+            description = "Confirm nothing before a trailing archive has it, so that a restore loses nothing again.")
+    int waitAgain() throws InterruptedException {
+        return say(enabling().setWaiting(true));
+    }
+
+    private ArchiveEnabling enabling() {
+        return new ArchiveEnabling(
+                (method, path, json) -> remote().send(method, path, json).json(), System.err::println);
+    }
+
+    private int say(ArchiveReport report) {
         output.say(report.json(), report.summary());
         return 0;
     }
 
-    @Command(name = "cancel", description = "Give up turning it on. An archive that is on stays on.")
+    @Command(name = "cancel", description = "Give up turning it on, or turn a trailing archive off.")
     int cancel() throws InterruptedException {
-        ArchiveReport report = new ArchiveReport(remote().call("DELETE", ArchiveReport.PATH));
-        output.say(report.json(), report.summary());
-        return 0;
+        return say(new ArchiveReport(remote().call("DELETE", ArchiveReport.PATH)));
     }
 
     @Command(
             name = "status",
-            description = "Show its state and lag. Exits 1 unless it is on, and every node can use it.")
+            description = "Show its state and lag. Exits 1 unless it is on or trailing, and every node can use it.")
     int status() throws InterruptedException {
         ArchiveReport report = new ArchiveReport(remote().get(ArchiveReport.PATH));
         output.say(report.json(), String.join("\n", report.lines()));

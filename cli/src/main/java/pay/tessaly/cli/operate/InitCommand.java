@@ -36,11 +36,19 @@ public final class InitCommand implements Callable<Integer> {
                             + " loses none of it. Default: no archive.")
     private @Nullable String archive;
 
+    @Option(
+            names = "--trailing",
+            description = "Let nothing wait for the archive. A restore then loses the last seconds.")
+    private boolean trailing;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to give up. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 600;
 
     @Override
     public Integer call() throws InterruptedException {
+        if (trailing && archive == null) {
+            throw CommandFailure.misuse("--trailing needs --archive");
+        }
         AdminClient node = access.client();
         String archiveUrl = archive == null ? null : ArchiveEnabling.addressOf(archive);
         Founding founding = new Founding(Duration.ofSeconds(timeoutSeconds), () -> {}, System.out::println);
@@ -62,9 +70,9 @@ public final class InitCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static void enableArchive(ArchiveEnabling enabling, String url) throws InterruptedException {
+    private void enableArchive(ArchiveEnabling enabling, String url) throws InterruptedException {
         try {
-            System.out.println(enabling.enable(url, false).summary());
+            System.out.println(enabling.enable(url, false, trailing).summary());
         } catch (CommandFailure refused) {
             throw new CommandFailure(
                     "the cluster serves, but not with this archive: " + refused.getMessage()

@@ -7,7 +7,7 @@ import pay.tessaly.base.MalformedException;
  * Where a cluster keeps its archive, and how far it relies on it. Since V0_5.
  *
  * @param clusterId whose it is. A restored cluster has the old one's settings, and must not write to its archive
- * @param epoch rises whenever the archive is turned on. Bases and logs count only within their epoch
+ * @param epoch rises whenever the archive is turned on, or stops waiting. Bases and logs count only within their epoch
  * @param segmentBytes how much history one object holds. Every leader must cut it at the same places
  */
 public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segmentBytes, String url) {
@@ -24,15 +24,43 @@ public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segment
         /** The store has all that has ever left a shard. A restore knows that only once a stored placement says so. */
         CLOSED,
         /** A stored placement says so. */
-        ON;
+        ON,
+        /** It is told to stop waiting. Uploads end before the gates open, so that the last epoch stays whole. */
+        OPENING,
+        /** The store may still pass for complete, so refunds and payouts wait. A restore could pay a pending one again. */
+        OPEN,
+        /** Leaders upload, nothing waits for them, and this epoch has no cut yet. */
+        CATCHING_UP,
+        /** Nothing waits, and a restore has all up to the last cut. */
+        TRAILING;
 
+        /** Whether the gates are shut. */
         public boolean waits() {
-            return this == CLOSING || isComplete();
+            return this == CLOSING || this == OPENING || isComplete();
         }
 
         /** Whether the store has all that has ever left a shard. */
         public boolean isComplete() {
             return this == CLOSED || this == ON;
+        }
+
+        /** Whether it is {@link #TRAILING}, or on its way there. */
+        public boolean trails() {
+            return compareTo(OPENING) >= 0;
+        }
+
+        /** Whether it has been told to stop waiting, and the store may not know. */
+        public boolean isSwitchUnrecorded() {
+            return this == OPENING || this == OPEN;
+        }
+
+        public boolean takesCuts() {
+            return this == CATCHING_UP || this == TRAILING || this == CLOSING;
+        }
+
+        /** Whether it has come to rest. This epoch can then be restored. */
+        public boolean protects() {
+            return this == ON || this == TRAILING;
         }
     }
 
@@ -65,6 +93,16 @@ public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segment
 
     public ArchiveSetting at(Stage next) {
         return new ArchiveSetting(clusterId, epoch, next, segmentBytes, url);
+    }
+
+    /** The first step towards the other kind of archive. */
+    public ArchiveSetting switched() {
+        if (stage.trails()) {
+            return at(Stage.CLOSING);
+        }
+        return stage.waits()
+                ? new ArchiveSetting(clusterId, epoch + 1, Stage.OPENING, segmentBytes, url)
+                : at(Stage.CATCHING_UP);
     }
 
     /** As {@link Placement#settings} hold it, under {@link #NAME}. */

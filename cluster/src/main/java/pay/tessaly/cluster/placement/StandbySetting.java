@@ -18,14 +18,23 @@ public final class StandbySetting {
         return placement.settings().containsKey(NAME);
     }
 
-    /** The value for a cluster that may take this sealed one's place. */
-    public static String succeeding(long clusterId) {
-        return Long.toString(clusterId);
+    /**
+     * The value for a cluster that may take this sealed one's place.
+     *
+     * @param archivedUpToMs the time of day at which that one's archive ends
+     */
+    public static String succeeding(long clusterId, long archivedUpToMs) {
+        return clusterId + " " + archivedUpToMs;
+    }
+
+    /** Only for a cluster that has a {@link #predecessor}. */
+    public static long archivedUpToMs(Placement placement) {
+        return Long.parseLong(placement.settings().getOrDefault(NAME, DRILL).split(" ", 2)[1]);
     }
 
     /** Empty for a drill, and for a live cluster. */
     public static OptionalLong predecessor(Placement placement) {
         String value = placement.settings().getOrDefault(NAME, DRILL);
-        return value.equals(DRILL) ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(value));
+        return value.equals(DRILL) ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(value.split(" ", 2)[0]));
     }
 }

@@ -24,9 +24,9 @@ import pay.tessaly.cluster.store.LogPosition;
 final class ArchiveFloor {
     /**
      * The directory then starts without an answer, or a lost store could never be replaced once all nodes had restarted. The other
-     * shards wait, since they can confirm nothing meanwhile.
+     * shards wait, if they can confirm nothing meanwhile.
      */
-    private static final long DIRECTORY_PATIENCE_MS = 10_000;
+    private static final long PATIENCE_MS = 10_000;
 
     private final Archiver archiver;
     private final Loop loop;
@@ -46,7 +46,9 @@ final class ArchiveFloor {
     /** Whether the cluster has an archive that can be restored. */
     boolean applies() {
         Uplink uplink = archiver.uplink(loop);
-        return uplink != null && uplink.setting().stage().isComplete();
+        return uplink != null
+                && (uplink.setting().stage().isComplete()
+                        || uplink.setting().stage().protects());
     }
 
     /** Null until the store has answered. The first call asks it. */
@@ -61,7 +63,9 @@ final class ArchiveFloor {
             askedMs = loop.nowMs();
             new Search(uplink.calls(loop, isWanted), uplink.epoch()).start();
         }
-        boolean givesUp = shard == Shard.DIRECTORY_ID && loop.nowMs() - askedMs > DIRECTORY_PATIENCE_MS;
+        boolean givesUp =
+                (shard == Shard.DIRECTORY_ID || uplink.setting().stage().trails())
+                        && loop.nowMs() - askedMs > PATIENCE_MS;
         return end == null && givesUp ? LogPosition.EMPTY : end;
     }
 

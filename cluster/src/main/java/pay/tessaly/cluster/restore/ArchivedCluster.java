@@ -16,10 +16,11 @@ import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.archive.layout.Segment;
+import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.archive.layout.StoredPlacement;
 import pay.tessaly.cluster.store.ShardFiles;
 
-/** What a store has of one cluster, in its newest epoch. The cluster may still be adding to it. */
+/** What a store has of one cluster, in one epoch. The cluster may still be adding to it. */
 public final class ArchivedCluster {
     /** Of each shard that is being fetched. */
     private static final long BYTES_AHEAD = 16 << 20;
@@ -37,13 +38,21 @@ public final class ArchivedCluster {
         this.epoch = epoch;
     }
 
-    /** Empty if it has stored no placement yet. */
+    /** In its newest epoch. Empty if it has stored no placement yet. */
     static Optional<ArchivedCluster> find(BlockingStore store, Names names) {
+        return epochsOf(store, names).findFirst();
+    }
+
+    /** Those that have a placement by now, newest first. */
+    List<ArchivedCluster> epochs() {
+        return epochsOf(store, names).toList();
+    }
+
+    private static Stream<ArchivedCluster> epochsOf(BlockingStore store, Names names) {
         return Names.numbersIn(store.list(names.epochs())).reversed().stream()
                 .map(names::epoch)
                 .filter(epoch ->
                         !Names.numbersIn(store.list(epoch.placements())).isEmpty())
-                .findFirst()
                 .map(epoch -> new ArchivedCluster(store, names, epoch));
     }
 
@@ -64,6 +73,10 @@ public final class ArchivedCluster {
         return last(Names.numbersIn(store.list(epoch.placements())))
                 .map(version -> store.get(epoch.placement(version), StoredPlacement::read))
                 .orElseThrow(() -> BlockingStore.missing(epoch.placements()));
+    }
+
+    Optional<StoredCut> newestCut() {
+        return last(StoredCut.namesIn(store.list(epoch.cuts()), epoch)).map(name -> store.get(name, StoredCut::read));
     }
 
     /** By shard, for those that have one. */

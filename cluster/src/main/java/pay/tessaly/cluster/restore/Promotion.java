@@ -21,7 +21,7 @@ public final class Promotion {
 
     public enum Outcome {
         CLAIMED,
-        /** Its leaders are still storing their first bases. */
+        /** Its first bases, or its first cut, are still being stored. */
         ARCHIVE_NOT_WHOLE,
         /** Another restore of the same archive was promoted. */
         SUPERSEDED
@@ -30,10 +30,12 @@ public final class Promotion {
     private final ObjectStore store;
     private final Placement placement;
     private final Names.Epoch epoch;
+    private final ArchiveSetting.Stage stage;
 
     public Promotion(ObjectStore store, Placement placement, ArchiveSetting archive) {
         this.store = store;
         this.placement = placement;
+        stage = archive.stage();
         epoch = new Names(placement.clusterId()).epoch(archive.epoch());
     }
 
@@ -41,7 +43,7 @@ public final class Promotion {
     public CompletableFuture<Outcome> claim(long predecessor, long wallMs) {
         String name = new Names(predecessor).successor();
         return isStoredFrom(0)
-                .thenCompose(isWhole -> !isWhole
+                .thenCompose(isWhole -> !isWhole || !stage.protects()
                         ? CompletableFuture.completedFuture(Outcome.ARCHIVE_NOT_WHOLE)
                         : store.putIfAbsent(name, new Mark(wallMs, placement.clusterId()).toBytes())
                                 .thenCompose(_ -> store.get(name))

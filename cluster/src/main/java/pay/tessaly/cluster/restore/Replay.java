@@ -9,12 +9,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -32,7 +34,11 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
      * @param lastObjects by run
      * @param lastEntry by shard
      */
-    public record Reach(Map<Long, Long> lastObjects, IntToLongFunction lastEntry) {}
+    public record Reach(Map<Long, Long> lastObjects, IntToLongFunction lastEntry) {
+        boolean isReachedBy(ShardReplay<?> replay) {
+            return replay.entry() >= lastEntry.applyAsLong(replay.shard().id());
+        }
+    }
 
     /**
      * What {@link #load} reads.
@@ -91,6 +97,14 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
         return new Start(bases, reach, shard -> reliedOn.getOrDefault(shard, 0L));
     }
 
+    /** As far as the cut's first entries. */
+    public Start startOf(StoredCut cut) {
+        Map<Integer, Base.Name> bases = new TreeMap<>();
+        cut.spans().forEach(span -> bases.put(span.base().shard(), span.base()));
+        IntToLongFunction from = shard -> cut.spanOf(shard).from();
+        return new Start(bases, new Reach(present(bases.values()).lastObjects, from), from);
+    }
+
     /**
      * Brings every shard that far, and saves it in the work folder.
      *
@@ -98,7 +112,10 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
      */
     public void load(Start start) {
         foreground.forEach(
-                shards, replay -> replay.start(start.bases.get(replay.shard().id())));
+                shards,
+                replay -> replay.start(
+                        start.bases.get(replay.shard().id()),
+                        start.reach.lastEntry.applyAsLong(replay.shard().id())));
         catchUp(shards, start.reach, foreground::forEach, _ -> {});
         foreground.forEach(shards, ShardReplay::save);
         requireWhole(start.reliedOn);
@@ -178,29 +195,39 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
         });
         while (!logs.isEmpty()) {
             logs.forEach((log, readers) -> {
+                LogObject.Name first = log.next();
                 List<LogObject> objects = log.take();
-                threads.forEach(readers, replay -> {
-                    apply(
-                            objects,
-                            replay,
-                            reach.lastEntry.applyAsLong(replay.shard().id()),
-                            afterEntry);
-                    replay.reached(log.next());
-                });
+                threads.forEach(readers, replay -> apply(objects, first, replay, reach, afterEntry));
             });
-            logs.keySet().removeIf(LogReader::isAtEnd);
+            logs.entrySet()
+                    .removeIf(log ->
+                            log.getKey().isAtEnd() || log.getValue().stream().allMatch(reach::isReachedBy));
         }
     }
 
     private void apply(
-            List<LogObject> objects, ShardReplay<M> replay, long lastEntry, Consumer<ShardReplay<M>> afterEntry) {
+            List<LogObject> objects,
+            LogObject.Name first,
+            ShardReplay<M> replay,
+            Reach reach,
+            Consumer<ShardReplay<M>> afterEntry) {
+        if (reach.isReachedBy(replay)) {
+            return;
+        }
+        LogObject.Name next = first;
         for (LogObject object : objects) {
             for (LogObject.Entry entry : object.entries()) {
-                if (entry.shard() == replay.shard().id() && replay.entry() < lastEntry && replay.apply(entry)) {
+                if (entry.shard() == replay.shard().id() && !reach.isReachedBy(replay) && replay.apply(entry)) {
                     afterEntry.accept(replay);
                 }
             }
+            if (reach.isReachedBy(replay)) {
+                // The next reading needs the rest of this object.
+                break;
+            }
+            next = next.next();
         }
+        replay.reached(next);
     }
 
     @Override

@@ -33,6 +33,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     private @Nullable M machine;
     private long entry;
     private long indexedUpTo;
+    private long archivedEnd;
 
     /** Null for a shard that has no base. */
     private LogObject.@Nullable Name nextObject;
@@ -61,6 +62,11 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         return requireNonNull(history).end();
     }
 
+    /** How much of the history is the old cluster's. */
+    public long archivedEnd() {
+        return archivedEnd;
+    }
+
     /** Whether the archive has nothing of it. It is then empty. */
     public boolean lacksBase() {
         return nextObject == null;
@@ -75,22 +81,24 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     }
 
     /** Takes this base, unless the saved replay has passed it in the same log. */
-    void start(Base.@Nullable Name base) {
+    void start(Base.@Nullable Name base, long lastEntry) {
         if (base == null) {
             open(ShardFiles.START);
-        } else if (!loadSaved(base)) {
+        } else if (!loadSaved(base, lastEntry)) {
             load(base);
         }
     }
 
-    private boolean loadSaved(Base.Name newest) {
+    private boolean loadSaved(Base.Name newest, long lastEntry) {
         Decoder in = Format.RESTORE.read(disk, file("replayed"));
         if (in == null || !in.text().equals(cluster.epoch().root())) {
             return false;
         }
         entry = in.number();
         var next = new LogObject.Name(in.number(), in.number());
-        if (entry < newest.entry() || next.run() != newest.log().run()) {
+        if (entry > lastEntry
+                || entry < newest.entry()
+                || next.run() != newest.log().run()) {
             return false;
         }
         nextObject = next.number() < newest.log().number() ? newest.log() : next;
@@ -119,6 +127,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     private M open(long historyEnd) {
         history = files.openAt(historyEnd);
         indexedUpTo = historyEnd;
+        archivedEnd = historyEnd;
         machine = machines.apply(history);
         return machine;
     }
@@ -132,6 +141,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
                 "apply entry " + (entry + 1) + " of shard " + shard.id(),
                 () -> Batch.replay(archived.item().batch(), machine()));
         entry++;
+        archivedEnd = historyEnd();
         return true;
     }
 

@@ -39,6 +39,25 @@ public interface Gate {
         whenArchived(applied(), task);
     }
 
+    /** Like {@link #whenArchived}, but it also waits while the store may not know that nothing waits for it any more. */
+    default void whenRecorded(Runnable task) {
+        whenArchived(task);
+    }
+
+    /**
+     * Answers with the place in the archive of the last entry that is applied, once that is stored.
+     *
+     * @param stint changes whenever the shard's ids do
+     */
+    default void bookmark(long stint, Consumer<Answer> reply) {
+        reply.accept(Answer.unavailable("there is no archive"));
+    }
+
+    /** Whether the cluster was restored from an archive, and isn't promoted. */
+    default boolean isStandby() {
+        return false;
+    }
+
     /** Whether the store is so slow, or silent, that no new work should start. */
     boolean isBehind();
 }

@@ -3,6 +3,7 @@ package pay.tessaly.engine.backup;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -86,16 +87,17 @@ public final class BackupBarrier {
      * A copy of a HOLD may come late, when the ledger's images are taken already. So a hold answers with a token of its
      * own, which the TAKE must bring.
      */
-    public Answer answer(BarrierQuery query) {
-        return switch (query.step()) {
+    public void answer(BarrierQuery query, Consumer<Answer> reply) {
+        switch (query.step()) {
             case HOLD -> {
                 long token = loop.random().nextLong(Long.MAX_VALUE);
                 holds.put(token, new Hold(loop.nowMs(), loop.nowMs() + holdMs));
-                yield ok(out -> out.number(token));
+                reply.accept(ok(out -> out.number(token)));
             }
-            case TAKE -> take(query.id());
-            case READ -> read(query.id(), query.from());
-        };
+            case TAKE -> reply.accept(take(query.id()));
+            case READ -> reply.accept(read(query.id(), query.from()));
+            case BOOKMARK -> leader.gate().bookmark(leader.firstEntry(), reply);
+        }
     }
 
     private Answer take(long id) {

@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.Placement;
 
 /** What a backup asks of a shard's leader. */
 public record BarrierQuery(Step step, long id, int from) implements Encodable {
@@ -12,14 +13,20 @@ public record BarrierQuery(Step step, long id, int from) implements Encodable {
         HOLD,
         TAKE,
         /** The image's bytes from {@code from}. */
-        READ;
+        READ,
+        /** For a cut of the archive, with {@code from} as in {@link #HOLD}. Since V0_5. */
+        BOOKMARK;
 
         static final List<Step> ALL = List.of(values());
     }
 
+    public static BarrierQuery bookmark(Placement placement) {
+        return new BarrierQuery(Step.BOOKMARK, 0, placement.workingShards().size());
+    }
+
     /** Whether this begins a backup that would lack a shard. A split ends a hold, so no later step needs to ask. */
     public boolean leavesOut(int shard) {
-        return step == Step.HOLD && shard >= from;
+        return (step == Step.HOLD || step == Step.BOOKMARK) && shard >= from;
     }
 
     @Override

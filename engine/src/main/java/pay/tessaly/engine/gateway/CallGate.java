@@ -25,7 +25,9 @@ final class CallGate {
     /** For a call that the entry which is being applied has opened, or an earlier one. */
     void start(InFlightCall call, OperationRef ref, long delayMs) {
         long entry = gate.applied();
-        if (gate.hasPassed(entry)) {
+        if (paysOut(ref)) {
+            gate.whenRecorded(() -> call.startAfter(delayMs));
+        } else if (gate.hasPassed(entry)) {
             call.startAfter(delayMs);
         } else if (ref.kind() == OperationRef.Kind.AUTHORIZATION && ref.attempt() == 1) {
             String checkout = ref.owner();
@@ -35,6 +37,14 @@ final class CallGate {
         } else {
             gate.whenArchived(entry, () -> call.startAfter(delayMs));
         }
+    }
+
+    /** One that is pending has no row in the feed, so a restore couldn't notice that the archive lacks it. */
+    private static boolean paysOut(OperationRef ref) {
+        return switch (ref.kind()) {
+            case REFUND, REVERSAL, PAYOUT -> true;
+            case AUTHORIZATION, CAPTURE, VOID -> false;
+        };
     }
 
     void startEarlyCapture(InFlightCall capture, String checkout) {

@@ -167,7 +167,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         switch (instruction) {
             case Instruction.AdmitAhead ahead -> reply.accept(admitAhead(ahead.key(), ahead.order()));
             case Instruction.Cut cut -> {
-                reply.accept(barrier.answer(cut.query()));
+                barrier.answer(cut.query(), reply);
                 afterCut();
             }
             case Instruction.OfRecovery asked ->

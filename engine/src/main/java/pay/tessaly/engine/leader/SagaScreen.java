@@ -42,6 +42,9 @@ abstract class SagaScreen<C extends Command> {
 
     final @Nullable Answer pauseOf(String key) {
         Intake kind = Intake.of(context.shard(), key);
+        if (kind.awaitsStore(view.newest())) {
+            return Answer.unavailable("new " + Json.name(kind) + " wait until the archive's store is back");
+        }
         return kind.isPaused(view.newest()) ? Answer.unavailable("new " + Json.name(kind) + " are paused") : null;
     }
 

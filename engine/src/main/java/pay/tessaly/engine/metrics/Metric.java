@@ -54,6 +54,7 @@ public enum Metric {
     RELEASE_LAG(Type.AGE, "How long the funds that are next to be released have been due."),
     WEBHOOK_LAG(Type.AGE, "How long the oldest event that a webhook hasn't taken has been waiting.", "webhook"),
     ARCHIVE_ON(Type.SHARED, "1 once the archive protects the cluster, and 0 while it is being turned on."),
+    ARCHIVE_CUT_AGE(Type.AGE, "How much a restore would lose of an archive that nobody waits for."),
     ARCHIVE_LAG(
             Type.AGE, "How long the oldest entry has waited for the archive's store, or the store has been silent."),
     GATEWAY_UNHEALTHY(Type.SHARED, "1 while this node passes over a gateway that isn't retired.", "gateway"),

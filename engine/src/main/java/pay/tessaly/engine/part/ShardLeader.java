@@ -34,6 +34,9 @@ public final class ShardLeader implements LeaderRole {
     private OldWork oldWork;
     private FeatureLevel proposed;
 
+    private boolean beganAsStandby;
+    private boolean startsAtMark;
+
     /** The last that began. Null below the floor. */
     private @Nullable Stint stint;
 
@@ -78,8 +81,30 @@ public final class ShardLeader implements LeaderRole {
     }
 
     private void start(Stint next) {
+        beganAsStandby = leader.gate().isStandby();
+        startsAtMark = false;
         stint = next;
         duties = factory.start(next);
+    }
+
+    /**
+     * A promotion may begin a recovery, which duties look for only as they start. So they start again, at an entry that changes
+     * nothing, and that follows all that the old ones have proposed.
+     */
+    private void followPromotion() {
+        if (beganAsStandby && stint != null && duties != null && !leader.gate().isStandby()) {
+            stint = stint.afterSplit(false);
+            startsAtMark = true;
+            leader.propose(proposed::writeMark);
+        }
+    }
+
+    private void onMark() {
+        if (startsAtMark && stint != null) {
+            start(stint);
+        } else {
+            startAtFloor();
+        }
     }
 
     private void endDuties() {
@@ -97,7 +122,7 @@ public final class ShardLeader implements LeaderRole {
                     duties.sagas().carryOut(onSagas);
                 }
             }
-            case Effect.Upgraded() -> startAtFloor();
+            case Effect.Upgraded() -> onMark();
             case Effect.IdsMoved(boolean tookOver) -> {
                 if (stint != null) {
                     start(stint.afterSplit(tookOver));
@@ -108,6 +133,7 @@ public final class ShardLeader implements LeaderRole {
 
     @Override
     public Decision admit(Decoder command) {
+        followPromotion();
         PartTag tag = PartTag.take(command);
         if (duties == null || state.ownership().isFilling()) {
             return new Decision.AnswerNow(notServing());
@@ -117,6 +143,7 @@ public final class ShardLeader implements LeaderRole {
 
     @Override
     public void read(Decoder query, Consumer<Answer> reply) {
+        followPromotion();
         if (duties == null) {
             reply.accept(notServing());
         } else if (Coverage.starts(query) && !Coverage.read(query).holdsAt(shard, state.ownership())) {
@@ -158,6 +185,7 @@ public final class ShardLeader implements LeaderRole {
     @Override
     public void tick() {
         followCluster();
+        followPromotion();
         if (duties != null && state.ownership().isFilling()) {
             duties.of(PartTag.SPLITS).tick();
         } else if (duties != null) {

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.shard;
 
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.StandbySetting;
@@ -19,7 +20,13 @@ public enum Intake {
     }
 
     public boolean isPaused(Placement placement) {
-        return placement.settings().containsKey(setting) || StandbySetting.isOn(placement);
+        return placement.settings().containsKey(setting) || StandbySetting.isOn(placement) || awaitsStore(placement);
+    }
+
+    /** Whether it waits for the archive's store to record that nothing else does. */
+    public boolean awaitsStore(Placement placement) {
+        ArchiveSetting archive = this == CHECKOUTS ? null : ArchiveSetting.of(placement);
+        return archive != null && archive.stage().isSwitchUnrecorded();
     }
 
     public static Intake of(Shard shard, String sagaKey) {

@@ -1,14 +1,15 @@
 package pay.tessaly.node.restore;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.RestorePoint;
+import pay.tessaly.api.backup.RestoredSettings;
+import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.ArchiveSetting;
@@ -21,6 +22,7 @@ import pay.tessaly.cluster.restore.Foreground;
 import pay.tessaly.cluster.restore.Replay;
 import pay.tessaly.cluster.restore.RestoreException;
 import pay.tessaly.cluster.restore.ShardReplay;
+import pay.tessaly.cluster.restore.Source;
 import pay.tessaly.cluster.restore.Succession;
 import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -34,8 +36,15 @@ public final class ArchiveRestore {
     /** A running cluster's new leader, split or deletion can spoil a reading. The next has little to fetch, and so is short. */
     private static final int MAX_READINGS = 8;
 
-    /** @param settings the changes that the new cluster starts with */
-    public record Copy(Placement placement, Map<String, String> settings, Map<Integer, Long> historyEnds) {}
+    /**
+     * @param settings the changes that the new cluster starts with
+     * @param endMs the time of day up to which it has everything
+     */
+    public record Copy(Source source, Map<String, String> settings, Map<Integer, Long> historyEnds, long endMs) {
+        public Placement placement() {
+            return source.placement();
+        }
+    }
 
     private final String url;
     private final Foreground foreground;
@@ -50,16 +59,9 @@ public final class ArchiveRestore {
         cluster = succession.liveCluster(meant);
     }
 
-    /** The newest that is stored. */
-    public Placement placement() {
-        Placement placement = cluster.placement().placement();
-        ArchiveSetting setting = ArchiveSetting.of(placement);
-        if (setting == null || !setting.stage().isComplete()) {
-            throw new RestoreException(
-                    "the archive of cluster " + placement.clusterName()
-                            + " there was given up, or never fully turned on, so it may lack payments; restore the archive that replaced it, or a backup");
-        }
-        return placement;
+    /** What a restore would read just now. */
+    public Source source() {
+        return Source.in(cluster);
     }
 
     /** Only reads the store, and the cluster may be running. The result can never be promoted. */
@@ -82,14 +84,15 @@ public final class ArchiveRestore {
     }
 
     /**
-     * Stops the cluster for good, and gives all that it has ever confirmed or acted on. Every shard is replayed first, so a
+     * Stops the cluster for good, and gives all that its archive has. Every shard is replayed first, so a
      * cluster that still runs is sealed only if its archive can be read.
      */
     public Copy takeOver(Disk work, long newClusterId, Runnable beforeSeal) {
         succession.requireConditionalWrites(cluster);
         var _ = untilSteady(() -> {
-            try (Replay<OfflineShard> replay = open(placement(), work)) {
-                replay.load(replay.newestStart());
+            Source source = source();
+            try (Replay<OfflineShard> replay = open(source, work)) {
+                replay.load(startOf(source, replay));
                 return true;
             }
         });
@@ -97,52 +100,75 @@ public final class ArchiveRestore {
         succession.fence(cluster, newClusterId);
         Copy copy = read(work, newClusterId, false);
         succession.open(cluster, newClusterId, copy.historyEnds);
-        int segmentBytes = requireNonNull(ArchiveSetting.of(copy.placement)).segmentBytes();
+        ArchiveSetting old = copy.source.newest();
+        ArchiveSetting.Stage stage = old.stage().trails() ? ArchiveSetting.Stage.CATCHING_UP : ArchiveSetting.Stage.ON;
         copy.settings.put(
-                ArchiveSetting.NAME,
-                new ArchiveSetting(newClusterId, 1, ArchiveSetting.Stage.ON, segmentBytes, url).value());
-        copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(copy.placement.clusterId()));
+                ArchiveSetting.NAME, new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url).value());
+        copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(old.clusterId(), copy.endMs));
         return copy;
     }
 
     private Copy read(Disk work, long newClusterId, boolean mayBeRunning) {
-        Placement placement = placement();
-        try (Replay<OfflineShard> replay = open(placement, work)) {
+        Source source = source();
+        Placement placement = source.placement();
+        try (Replay<OfflineShard> replay = open(source, work)) {
+            Cut cut = new Cut(placement, replay, foreground.wallMs());
             // All is settled before anything is read, or a slow reading would lengthen the next, and be spoiled by a
             // new leader.
-            Replay.Start start = replay.newestStart();
+            Replay.Start start = startOf(source, replay);
+            StoredCut stored = source.cut();
+            IntToLongFunction lastEntry = stored == null
+                    ? start.reliedOn()
+                    : shard -> stored.spanOf(shard).to();
             List<Replay.Reach> reaches = new ArrayList<>();
-            if (mayBeRunning) {
+            if (stored != null) {
+                CutOrder.of(placement)
+                        .forEach(_ -> reaches.add(new Replay.Reach(start.reach().lastObjects(), lastEntry)));
+            } else if (mayBeRunning) {
                 CutOrder.of(placement)
                         .forEach(_ -> reaches.add(replay.present(start.bases().values())));
-                requireSameSplits(placement);
+                requireSameSplits(source);
             }
             replay.load(start);
-            Cut cut = new Cut(placement, replay, foreground.wallMs());
-            Map<Integer, Long> historyEnds = new HashMap<>();
-            replay.shards().forEach(shard -> historyEnds.put(shard.shard().id(), shard.historyEnd()));
-            if (mayBeRunning) {
+            if (!reaches.isEmpty()) {
                 cut.align(reaches);
             }
+            replay.requireWhole(lastEntry);
             cut.check();
             cut.acknowledge();
             foreground.forEach(replay.shards(), ShardReplay::finish);
-            Map<String, String> settings = new HashMap<>(RecoveryStage.carriedOver(placement, newClusterId));
-            new RestorePoint(placement.clusterId(), foreground.wallMs(), historyEnds).addTo(placement, settings);
-            return new Copy(placement, settings, historyEnds);
+            return copyOf(source, replay, newClusterId);
         }
     }
 
-    private Replay<OfflineShard> open(Placement placement, Disk work) {
-        return new Replay<>(
-                cluster,
-                placement,
-                work,
-                (shard, history) -> new OfflineShard(ShardStates.create(placement, shard, history)));
+    private static Copy copyOf(Source source, Replay<OfflineShard> replay, long newClusterId) {
+        Placement placement = source.placement();
+        long endMs = source.endMs();
+        Map<Integer, Long> historyEnds = new HashMap<>();
+        replay.shards().forEach(shard -> historyEnds.put(shard.shard().id(), shard.archivedEnd()));
+        Map<String, String> settings = new HashMap<>(
+                source.isComplete()
+                        ? RecoveryStage.carriedOver(placement, newClusterId)
+                        : RestoredSettings.forRecovery(placement, endMs));
+        new RestorePoint(placement.clusterId(), endMs, historyEnds).addTo(placement, settings);
+        return new Copy(source, settings, historyEnds, endMs);
     }
 
-    private void requireSameSplits(Placement before) {
-        if (!working(before).equals(working(placement()))) {
+    private static Replay.Start startOf(Source source, Replay<OfflineShard> replay) {
+        return source.cut() == null ? replay.newestStart() : replay.startOf(source.cut());
+    }
+
+    private static Replay<OfflineShard> open(Source source, Disk work) {
+        return new Replay<>(
+                source.epoch(),
+                source.placement(),
+                work,
+                (shard, history) -> new OfflineShard(ShardStates.create(source.placement(), shard, history)));
+    }
+
+    private static void requireSameSplits(Source source) {
+        if (!working(source.placement())
+                .equals(working(source.epoch().placement().placement()))) {
             throw RestoreException.incomplete("shards were split during each reading; try again");
         }
     }

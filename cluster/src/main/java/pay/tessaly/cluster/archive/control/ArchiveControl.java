@@ -1,7 +1,10 @@
 package pay.tessaly.cluster.archive.control;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,8 +31,8 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.LogPosition;
 
 /**
- * One node's part in running the archive, on its first reactor. The node that leads the directory takes a new archive
- * through its stages, and deletes old objects.
+ * One node's part in running the archive, on its first reactor. The node that leads the directory takes the archive
+ * through its stages, cuts one that nobody waits for, and deletes old objects.
  *
  * <p>The gates shut only when every shard has a base, so that no payment waits for old history. The archive is on when
  * two surveys in a row have found every member with its gates shut, and every shard stored up to that moment. After the
@@ -54,6 +57,8 @@ public final class ArchiveControl {
 
     private @Nullable ArchiveSetting lastFoundWell;
     private boolean stepping;
+    private @Nullable CutPlan plan;
+    private volatile @Nullable Cutter cutter;
 
     public ArchiveControl(NodeConfig config, Host host, Reactor first, Archiver archiver, ScatterGather scatterGather) {
         reactor = first;
@@ -68,31 +73,65 @@ public final class ArchiveControl {
         scatterGather.offer(check);
     }
 
+    /** Must be called before the node starts. */
+    public void cutBy(CutPlan shards) {
+        plan = shards;
+    }
+
     /** Called about twice a second. */
     public void tick() {
         Uplink uplink = archiver.uplink(loop);
         ReplicaStatus directory = reactor.view().replicas().get(Shard.DIRECTORY_ID);
         if (uplink == null || directory == null || !directory.leading()) {
+            cutter = null;
             return;
         }
         sweep(uplink);
+        boolean hasCut = cut(uplink);
         Placement read = reactor.view().newest();
         ArchiveSetting setting = ArchiveSetting.of(read);
         if (setting == null || stepping) {
             return;
         }
         switch (setting.stage()) {
-            case COPYING, CLOSING -> {
+            case COPYING, CLOSING, OPENING -> {
                 stepping = true;
                 survey(read, status -> step(read, status));
             }
-            case CLOSED -> {
-                if (uplink.hasRecorded(setting)) {
-                    move(read, setting, Stage.ON);
+            case CLOSED -> moveOnceRecorded(uplink, read, setting, Stage.ON);
+            case OPEN -> moveOnceRecorded(uplink, read, setting, Stage.CATCHING_UP);
+            case CATCHING_UP -> {
+                if (hasCut) {
+                    moveOnceRecorded(uplink, read, setting, Stage.TRAILING);
                 }
             }
-            case OFF, ON -> {}
+            case OFF, ON, TRAILING -> {}
         }
+    }
+
+    private void moveOnceRecorded(Uplink uplink, Placement read, ArchiveSetting from, Stage to) {
+        if (uplink.hasRecorded(from)) {
+            move(read, from, to);
+        }
+    }
+
+    /** Returns whether this node has stored a cut. */
+    private boolean cut(Uplink uplink) {
+        Cutter last = cutter;
+        if (!uplink.setting().stage().takesCuts()) {
+            cutter = null;
+            return false;
+        }
+        Cutter current = last != null && last.isFor(uplink) ? last : new Cutter(reactor, uplink, requireNonNull(plan));
+        cutter = current;
+        current.tick();
+        return current.hasCut();
+    }
+
+    /** How much a restore would lose, if this node takes the cuts. Any reactor may ask. */
+    public OptionalLong cutAgeMs(long nowMs) {
+        Cutter current = cutter;
+        return current == null ? OptionalLong.empty() : OptionalLong.of(current.ageMs(nowMs));
     }
 
     private void sweep(Uplink uplink) {
@@ -100,7 +139,7 @@ public final class ArchiveControl {
         if (!sweepers.containsKey(current)) {
             sweepers.clear();
         }
-        for (int epoch = uplink.setting().stage() == Stage.ON ? 1 : current; epoch <= current; epoch++) {
+        for (int epoch = uplink.setting().stage().protects() ? 1 : current; epoch <= current; epoch++) {
             sweepers.computeIfAbsent(
                             epoch,
                             each -> new Sweeper(loop, uplink, uplink.names().epoch(each), each < current))
@@ -109,14 +148,24 @@ public final class ArchiveControl {
     }
 
     private void step(Placement read, @Nullable ArchiveStatus status) {
-        ArchiveSetting well = status != null && status.isAllWell() ? status.setting() : null;
-        boolean isSecond = well != null && well.equals(lastFoundWell);
-        lastFoundWell = well;
-        if (well == null || well.stage() == Stage.ON || (well.stage() == Stage.CLOSING && !isSecond)) {
+        if (status == null || !status.isAllWell()) {
+            lastFoundWell = null;
             stepping = false;
             return;
         }
-        move(read, well, well.stage() == Stage.COPYING ? Stage.CLOSING : Stage.CLOSED);
+        ArchiveSetting well = status.setting();
+        boolean isSecond = well.equals(lastFoundWell);
+        lastFoundWell = well;
+        if (well.stage() == Stage.COPYING) {
+            move(read, well, Stage.CLOSING);
+        } else if (well.stage() == Stage.CLOSING && isSecond) {
+            move(read, well, Stage.CLOSED);
+        } else if (well.stage() == Stage.OPENING
+                && (isSecond || status.nodesLeft().isEmpty())) {
+            move(read, well, Stage.OPEN);
+        } else {
+            stepping = false;
+        }
     }
 
     private void move(Placement read, ArchiveSetting from, Stage to) {
@@ -156,10 +205,14 @@ public final class ArchiveControl {
     }
 
     /** The setting that starts a new epoch in a store that has been {@linkplain #open opened}. */
-    public ArchiveSetting newEpoch(Placement placement, String url) {
+    public ArchiveSetting newEpoch(Placement placement, String url, boolean waits) {
         ArchiveSetting last = ArchiveSetting.latest(placement);
         return new ArchiveSetting(
-                placement.clusterId(), last == null ? 1 : last.epoch() + 1, Stage.COPYING, segmentBytes, url);
+                placement.clusterId(),
+                last == null ? 1 : last.epoch() + 1,
+                waits ? Stage.COPYING : Stage.CATCHING_UP,
+                segmentBytes,
+                url);
     }
 
     /**
@@ -168,7 +221,7 @@ public final class ArchiveControl {
      */
     public void abandon(ArchiveSetting old, Placement next, long wallMs) {
         ArchiveSetting now = ArchiveSetting.of(next);
-        if (now != null && now.stage() == Stage.COPYING && !now.url().equals(old.url())) {
+        if (now != null && !now.stage().isComplete() && !now.url().equals(old.url())) {
             var _ = stores.apply(old.url())
                     .put(
                             new Names(old.clusterId()).epoch(now.epoch()).placement(next.version()),
@@ -200,7 +253,11 @@ public final class ArchiveControl {
             }
             long nowMs = loop.nowMs();
             var report = new NodeReports.Report(
-                    self, uplink.setting().value(), uplink.problem(nowMs), uplink.lagMs(nowMs), uplink.progress());
+                    self,
+                    uplink.setting().value(),
+                    uplink.problem(nowMs),
+                    Math.max(uplink.lagMs(nowMs), cutAgeMs(nowMs).orElse(0)),
+                    uplink.progress());
             return List.of(then -> then.accept(NodeReports.of(report)));
         }
     }

@@ -15,7 +15,7 @@ import pay.tessaly.cluster.placement.Shard;
 /**
  * How the archive is doing, by the nodes' own reports.
  *
- * @param lagMs how long the oldest entry has waited for the store, or the store has been silent
+ * @param lagMs how long the oldest entry has waited for the store, or the store has been silent, or how old the last cut is
  * @param historyLeft the bytes of old history that are still to be uploaded
  * @param shardsLeft the shards that this stage waits for
  * @param nodesLeft the members that didn't answer, or don't follow this setting yet
@@ -35,8 +35,8 @@ public record ArchiveStatus(
                 .toList();
         List<Uplink.Progress> shards =
                 current.stream().flatMap(report -> report.shards().stream()).toList();
-        Predicate<Uplink.Progress> isThere =
-                setting.stage().waits() ? Uplink.Progress::isCovered : Uplink.Progress::hasBase;
+        Predicate<Uplink.Progress> isThere = shard -> setting.stage() == ArchiveSetting.Stage.OPENING
+                || (setting.stage().waits() ? shard.isCovered() : shard.hasBase());
         Set<Integer> there =
                 shards.stream().filter(isThere).map(Uplink.Progress::shard).collect(Collectors.toSet());
         Set<String> following = current.stream().map(NodeReports.Report::node).collect(Collectors.toSet());
@@ -64,6 +64,10 @@ public record ArchiveStatus(
 
     /** Whether the next stage may start. The gates shut only on a store that payments could wait for. */
     boolean isAllWell() {
+        if (setting.stage() == ArchiveSetting.Stage.OPENING) {
+            // What took the store may have taken a member too, and one that leads nothing uploads nothing.
+            return nodesLeft.isEmpty() || shardsLeft.isEmpty();
+        }
         boolean keepsUp = problems.isEmpty() && lagMs < Uplink.BEHIND_MS;
         return shardsLeft.isEmpty()
                 && nodesLeft.isEmpty()

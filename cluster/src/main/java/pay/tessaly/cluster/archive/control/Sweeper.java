@@ -1,18 +1,22 @@
 package pay.tessaly.cluster.archive.control;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.archive.upload.ShardUploader;
 import pay.tessaly.cluster.archive.upload.StoreCalls;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 
 /**
  * Deletes the bases, logs and placements that no restore needs. History stays. It goes by what its last sweep saw, and
@@ -20,6 +24,7 @@ import pay.tessaly.cluster.host.Loop;
  *
  * <ul>
  *   <li>A base or placement goes if the last sweep saw a newer one. So a drill has a pause's time to fetch it.
+ *   <li>So does a cut, and a base stays while a cut that is left may need it.
  *   <li>A log object goes, after the bases, if the last sweep saw it and no base that is left comes before it. A base that
  *       is still on its way may name it, but one that takes half a pause doesn't count.
  * </ul>
@@ -33,6 +38,7 @@ final class Sweeper {
     private static final int DELETES_AT_ONCE = 2;
 
     private final Loop loop;
+    private final Uplink uplink;
     private final StoreCalls calls;
     private final Names.Epoch epoch;
     private final boolean isOver;
@@ -46,11 +52,15 @@ final class Sweeper {
     /** By run, the first object that a base needs. */
     private final Map<Long, Long> neededFrom = new HashMap<>();
 
+    /** The oldest and the newest cut that are left. */
+    private final List<StoredCut> cuts = new ArrayList<>();
+
     private long dueMs = Long.MIN_VALUE;
 
     /** @param isOver whether a later epoch is on, so that nothing of this one is needed */
     Sweeper(Loop loop, Uplink uplink, Names.Epoch epoch, boolean isOver) {
         this.loop = loop;
+        this.uplink = uplink;
         this.epoch = epoch;
         this.isOver = isOver;
         calls = uplink.calls(loop, () -> true);
@@ -63,17 +73,53 @@ final class Sweeper {
         }
         dueMs = Long.MAX_VALUE;
         neededFrom.clear();
-        inTurn(
+        cuts.clear();
+        sweepCuts(() -> inTurn(
                 IntStream.range(1, shards).iterator(),
                 this::sweepBases,
-                () -> sweepPlacements(() -> sweepLogs(() -> dueMs = loop.nowMs() + PAUSE_MS)));
+                () -> sweepPlacements(() -> sweepLogs(this::pause))));
+    }
+
+    private void pause() {
+        dueMs = loop.nowMs() + PAUSE_MS;
+    }
+
+    private void sweepCuts(Runnable then) {
+        calls.list(epoch.cuts(), listing -> {
+            List<String> names = StoredCut.namesIn(listing, epoch);
+            int superseded = uplink.setting().stage() == ArchiveSetting.Stage.ON
+                    ? names.size()
+                    : countSuperseded(epoch.cuts(), names);
+            List<String> ends =
+                    superseded == names.size() ? List.of() : List.of(names.get(superseded), names.getLast());
+            inTurn(
+                    names.subList(0, superseded).iterator(),
+                    calls::delete,
+                    () -> inTurn(ends.iterator(), this::readCut, then));
+        });
+    }
+
+    /** If it is gone, another node is sweeping, and this one leaves the rest to it. */
+    private void readCut(String name, Runnable then) {
+        calls.get(
+                name,
+                found -> found.ifPresentOrElse(
+                        bytes -> {
+                            cuts.add(StoredCut.read(new Decoder(bytes)));
+                            then.run();
+                        },
+                        this::pause));
     }
 
     private void sweepBases(int shard, Runnable then) {
         calls.list(epoch.bases(shard), listing -> {
             List<Base.Name> bases = Base.Name.allIn(listing, shard);
             List<String> names = bases.stream().map(base -> base.in(epoch)).toList();
-            int superseded = countSuperseded(epoch.bases(shard), names);
+            int superseded = cuts.stream()
+                    .mapToInt(cut -> shard > cut.spans().size()
+                            ? 0
+                            : Math.max(0, bases.indexOf(cut.spanOf(shard).base())))
+                    .reduce(countSuperseded(epoch.bases(shard), names), Math::min);
             bases.stream()
                     .skip(superseded)
                     .forEach(base ->

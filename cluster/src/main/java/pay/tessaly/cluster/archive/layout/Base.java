@@ -18,11 +18,20 @@ import pay.tessaly.cluster.store.LogPosition;
  */
 public record Base(Lineage lineage, byte[] image, Segment tail) implements Encodable {
     /** @param log the shard's later entries are in this object and the ones after it. At least one of them is stored before the base */
-    public record Name(int shard, long entry, LogObject.Name log) {
+    public record Name(int shard, long entry, LogObject.Name log) implements Encodable {
         public String in(Names.Epoch epoch) {
             return epoch.bases(shard)
                     + '/'
                     + String.join("-", Names.digits(entry), Names.digits(log.number()), Names.digits(log.run()));
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(shard).number(entry).number(log.run()).number(log.number());
+        }
+
+        public static Name read(Decoder in) {
+            return new Name(in.count(), in.number(), new LogObject.Name(in.number(), in.number()));
         }
 
         /** Those in a listing of {@link Names.Epoch#bases}, oldest first. */

@@ -12,11 +12,13 @@ import pay.tessaly.cluster.store.LogPosition;
  * The entries that one node has applied as a leader since its last such object. Each shard's are in order, and have no
  * gap from one of its {@link Base bases} on, until that leader's term ends or it writes another base.
  *
+ * @param atMs the time of day at which it was made
  * @param stored the run's objects with lower numbers were all stored when this one was made. So if one is missing, it was lost
  * @param placement the version of the last placement that the run had stored by then, or 0
  * @param counted for each shard that the run has led, the last entry that counted as archived by then
  */
-public record LogObject(long stored, long placement, List<Counted> counted, List<Entry> entries) implements Encodable {
+public record LogObject(long atMs, long stored, long placement, List<Counted> counted, List<Entry> entries)
+        implements Encodable {
     /** How many objects share a folder, so that a run's last one is found by two short listings. */
     public static final int PAGE_OBJECTS = 1000;
 
@@ -42,6 +44,7 @@ public record LogObject(long stored, long placement, List<Counted> counted, List
     public void write(Encoder out) {
         FeatureLevel.V0_5
                 .writeMark(out)
+                .number(atMs)
                 .number(stored)
                 .number(placement)
                 .list(counted, (each, to) -> each.entry.write(to.number(each.shard)))
@@ -51,6 +54,7 @@ public record LogObject(long stored, long placement, List<Counted> counted, List
     public static LogObject read(Decoder in) {
         FeatureLevel.readMark(in);
         return new LogObject(
+                in.number(),
                 in.number(),
                 in.number(),
                 in.list(from -> new Counted(from.count(), LogPosition.read(from))),

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * CLUSTER/epochs/EPOCH/placement/VERSION       {@link StoredPlacement}
  * CLUSTER/epochs/EPOCH/base/SHARD/ENTRY-N-RUN  {@link Base}
  * CLUSTER/epochs/EPOCH/log/RUN/PAGE/N          {@link LogObject}
+ * CLUSTER/epochs/EPOCH/cut/ENTRIES-TIME        {@link StoredCut}
  * </pre>
  */
 public record Names(long clusterId) {
@@ -98,6 +99,14 @@ public record Names(long clusterId) {
 
         public String bases(int shard) {
             return root + "/base/" + shard;
+        }
+
+        public String cuts() {
+            return root + "/cut";
+        }
+
+        String cut(long entries, long atMs) {
+            return cuts() + '/' + digits(entries) + '-' + digits(atMs);
         }
 
         public String runs() {

@@ -32,6 +32,8 @@ public final class ArchiveGate implements Gate {
 
     private record Held(Caller caller, Answer answer, long sinceMs) {}
 
+    private record Asked(Bookmark bookmark, Consumer<Answer> reply, long sinceMs) {}
+
     /** The entries up to this one were applied no earlier than that. */
     private record Note(long entry, long sinceMs) {}
 
@@ -44,6 +46,8 @@ public final class ArchiveGate implements Gate {
     private final Executor guard;
     private final Waiters<Held> answers = new Waiters<>();
     private final Waiters<Runnable> tasks = new Waiters<>();
+    private final Waiters<Asked> bookmarks = new Waiters<>();
+    private final ArrayDeque<Runnable> awaitingRecord = new ArrayDeque<>();
     private final ArrayDeque<Note> unarchived = new ArrayDeque<>();
     private @Nullable Uplink uplink;
     private @Nullable Uploader uploader;
@@ -82,16 +86,20 @@ public final class ArchiveGate implements Gate {
 
     /** Called about ten times a second. */
     public void tick() {
-        standsBy = StandbySetting.isOn(reactor.view().newest());
+        standsBy = isStandby();
         follow(archiver.uplink(loop));
         Uplink link = uplink;
         Uploader current = uploader;
-        if (link != null && current != null) {
+        if (current != null) {
             current.tick();
             noteLag();
             count();
+        }
+        if (link != null) {
             long nowMs = loop.nowMs();
             answers.removeIf(held -> nowMs - held.sinceMs > Uplink.BEHIND_MS, held -> held.caller.giveUp());
+            bookmarks.removeIf(
+                    asked -> nowMs - asked.sinceMs > Uplink.BEHIND_MS, asked -> asked.reply.accept(READ_REFUSED));
             link.progress.put(
                     shard,
                     new Uplink.Progress(
@@ -99,7 +107,7 @@ public final class ArchiveGate implements Gate {
                             archived != Uploader.NOTHING,
                             isShut && hasPassed(NO_ENTRY),
                             lagMs(),
-                            current.historyLeft()));
+                            current == null ? 0 : current.historyLeft()));
         }
     }
 
@@ -109,17 +117,24 @@ public final class ArchiveGate implements Gate {
             stopUploading();
             uplink = now;
         }
+        Stage next = now == null ? Stage.OFF : now.setting().stage();
         // A child that is new has no work, and a restore leaves it out.
-        if (now != null && uploader == null && !reactor.view().newest().splits().isNew(shard)) {
+        if (now != null
+                && uploader == null
+                && next != Stage.OPENING
+                && !reactor.view().newest().splits().isNew(shard)) {
             Term term = new Term(reactor, shard, store, machine, this::ifLeading, () -> !ended, this::count);
             uploader = isDirectory() ? new PlacementUploader(now, term) : new ShardUploader(now, term);
         }
-        Stage next = now == null ? Stage.OFF : now.setting().stage();
         if (next != stage || isNewEpoch) {
             stage = next;
-            isShut = next.waits();
+            isShut = next.waits() && !(isDirectory() && next.trails());
             shutAt = applied;
             release();
+            while (!next.isSwitchUnrecorded() && !awaitingRecord.isEmpty()) {
+                Runnable task = awaitingRecord.remove();
+                ifLeading(() -> whenRecorded(task));
+            }
         }
     }
 
@@ -127,6 +142,7 @@ public final class ArchiveGate implements Gate {
         if (uplink != null) {
             uplink.progress.remove(shard);
         }
+        bookmarks.removeIf(_ -> true, asked -> asked.reply.accept(READ_REFUSED));
         uploader = null;
         archived = Uploader.NOTHING;
         unarchived.clear();
@@ -147,6 +163,7 @@ public final class ArchiveGate implements Gate {
                 unarchived.remove();
             }
             release();
+            bookmarks.release(archived, this::answer);
         }
     }
 
@@ -192,6 +209,44 @@ public final class ArchiveGate implements Gate {
     }
 
     @Override
+    public void whenRecorded(Runnable task) {
+        whenArchived(() -> {
+            if (stage.isSwitchUnrecorded()) {
+                awaitingRecord.add(task);
+            } else {
+                task.run();
+            }
+        });
+    }
+
+    @Override
+    public void bookmark(long stint, Consumer<Answer> reply) {
+        Bookmark bookmark = bookmarkNow(stint);
+        if (bookmark == null || ended) {
+            reply.accept(READ_REFUSED);
+        } else {
+            bookmarks.add(applied, new Asked(bookmark, reply, loop.nowMs()));
+            bookmarks.release(archived, this::answer);
+        }
+    }
+
+    private @Nullable Bookmark bookmarkNow(long stint) {
+        return uploader instanceof ShardUploader shards ? shards.bookmark(stint, applied) : null;
+    }
+
+    /** The entry counts as archived also if it was dropped, and a later base has its effects. */
+    private void answer(Asked asked) {
+        Bookmark now = bookmarkNow(asked.bookmark.stint());
+        asked.reply.accept(now != null && asked.bookmark.leadsTo(now) ? Answer.ok(asked.bookmark) : READ_REFUSED);
+    }
+
+    @Override
+    public boolean isStandby() {
+        return StandbySetting.isOn(reactor.view().placement())
+                || StandbySetting.isOn(reactor.view().newest());
+    }
+
+    @Override
     public boolean isBehind() {
         return isShut
                 && !isDirectory()
@@ -221,6 +276,7 @@ public final class ArchiveGate implements Gate {
         if (uplink != null) {
             uplink.progress.remove(shard);
         }
+        bookmarks.removeIf(_ -> true, asked -> asked.reply.accept(READ_REFUSED));
         answers.removeIf(_ -> true, held -> held.caller.giveUp());
     }
 

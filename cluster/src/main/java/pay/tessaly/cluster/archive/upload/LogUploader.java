@@ -176,7 +176,8 @@ final class LogUploader {
         }
         LogObject.Name name = next();
         Encoder content = new Encoder(upload.bytes);
-        new LogObject(name.number() - uploads.size(), placement.get(), countedSoFar(), entries).write(content);
+        new LogObject(loop.wallMs(), name.number() - uploads.size(), placement.get(), countedSoFar(), entries)
+                .write(content);
         nextNumber = name.number() + 1;
         uploads.add(upload);
         waitingSinceMs = uploads.getFirst().startedMs;

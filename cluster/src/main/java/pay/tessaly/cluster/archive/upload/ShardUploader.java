@@ -32,10 +32,14 @@ public final class ShardUploader implements Uploader {
 
     /** A base, and the entries that follow it with no gap. They count only once the base is stored. */
     private final class Chain implements LogUploader.Sender {
+        final long start;
         long reaches;
-        boolean hasBase;
+
+        /** The last that is stored. */
+        Base.@Nullable Name base;
 
         Chain(long baseEntry) {
+            start = baseEntry;
             reaches = baseEntry;
         }
 
@@ -48,7 +52,7 @@ public final class ShardUploader implements Uploader {
         }
 
         void count() {
-            if (hasBase && reaches > archived) {
+            if (base != null && reaches > archived) {
                 archived = reaches;
                 uplink.log.noteCounted(shard, new LogPosition(raftTerm, archived));
                 term.onStored().run();
@@ -188,15 +192,15 @@ public final class ShardUploader implements Uploader {
                 snapshot.historyEnd(),
                 tail -> offReactor(
                         new Base(lineage, snapshot.image(), tail)::toBytes,
-                        content -> isFounded.thenRun(() -> loop.execute(
-                                () -> calls.put(name.in(uplink.epoch()), content, () -> onBase(continued, madeMs))))));
+                        content -> isFounded.thenRun(() -> loop.execute(() ->
+                                calls.put(name.in(uplink.epoch()), content, () -> onBase(continued, name, madeMs))))));
     }
 
-    private void onBase(Chain continued, long madeMs) {
+    private void onBase(Chain continued, Base.Name name, long madeMs) {
         nextBaseMs = loop.nowMs() + BASE_EVERY_MS - loop.random().nextLong(BASE_EVERY_MS / 5);
         // No base named its log meanwhile, and such objects are in the end deleted.
-        if (continued.hasBase || loop.nowMs() - madeMs < BASE_EVERY_MS) {
-            continued.hasBase = true;
+        if (continued.base != null || loop.nowMs() - madeMs < BASE_EVERY_MS) {
+            continued.base = name;
             continued.count();
         } else {
             chain = null;
@@ -211,7 +215,7 @@ public final class ShardUploader implements Uploader {
             if (records != null) {
                 then.accept(new Segment(from, records));
             } else {
-                chain = chain != null && chain.hasBase ? chain : null;
+                chain = chain != null && chain.base != null ? chain : null;
                 busy = false;
             }
         });
@@ -226,6 +230,14 @@ public final class ShardUploader implements Uploader {
 
     private long historyEnd() {
         return term.store().history().end();
+    }
+
+    /** For the last entry that was handed over. Null while no stored base leads to it. */
+    @Nullable
+    Bookmark bookmark(long stint, long entry) {
+        return chain == null || chain.base == null
+                ? null
+                : new Bookmark(uplink.setting().epoch(), stint, chain.start, chain.base, entry);
     }
 
     @Override

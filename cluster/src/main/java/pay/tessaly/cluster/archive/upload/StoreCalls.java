@@ -38,7 +38,7 @@ public final class StoreCalls {
         this.onFailure = onFailure;
     }
 
-    void put(String name, byte[] content, Runnable then) {
+    public void put(String name, byte[] content, Runnable then) {
         new Call<>(() -> store.put(name, content), content.length, _ -> then.run()).send();
     }
 

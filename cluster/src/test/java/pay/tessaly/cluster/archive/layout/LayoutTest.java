@@ -49,6 +49,7 @@ class LayoutTest {
         var position = new LogPosition(3, 40);
         var base = new Base(new Lineage(List.of(), position), new byte[] {1}, new Segment(20, new byte[] {2, 3}));
         var log = new LogObject(
+                1_800_000_000_000L,
                 9,
                 9,
                 List.of(new LogObject.Counted(5, new LogPosition(3, 39))),

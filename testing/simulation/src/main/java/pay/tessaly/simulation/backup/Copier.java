@@ -11,6 +11,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.engine.backup.Manifest;
+import pay.tessaly.simulation.restore.TotalLoss;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Reply;
@@ -18,7 +19,7 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** Takes backups through the API, one after another, whatever fails meanwhile. */
-final class Copier {
+final class Copier implements Copies {
     record Copy(Manifest manifest, Map<Integer, byte[]> images) {}
 
     private final World world;
@@ -34,6 +35,22 @@ final class Copier {
 
     List<Copy> copies() {
         return copies;
+    }
+
+    @Override
+    public int count() {
+        return copies.size();
+    }
+
+    @Override
+    public Runnable pick() {
+        List<Copy> midSplit = copies.stream()
+                .filter(each -> TotalLoss.isSplitting(each.manifest().placement()))
+                .toList();
+        world.time().count("restores from the middle of a split", midSplit.isEmpty() ? 0 : 1);
+        Copy copy = world.time().any(midSplit.isEmpty() ? copies : midSplit);
+        Disk backup = write(copy);
+        return () -> new RestoreSteps(world).startAndPromote(copy, backup);
     }
 
     private void begin() {

@@ -222,7 +222,7 @@ public final class Promotion extends RestoreScenario {
         return client.await("PUT", path + "?wait=5", body);
     }
 
-    private static void expect(Reply reply, String field, String value) {
+    static void expect(Reply reply, String field, String value) {
         Violation.unless(reply.text(field).equals(value), "%s should be %s: %s", field, value, reply);
     }
 }

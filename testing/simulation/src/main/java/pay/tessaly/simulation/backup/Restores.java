@@ -8,8 +8,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import pay.tessaly.cluster.host.Disk;
-import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -36,18 +34,32 @@ public final class Restores implements Scenario {
     private final World world;
     private final Timeline time;
     private final Client client;
-    private final Copier copier;
+    private final Copies copies;
     private final RestoreSteps steps;
     private final List<Wish> checkouts = new ArrayList<>();
     private final List<Wish> payouts = new ArrayList<>();
     private int open;
 
     public Restores(World world) {
+        this(world, backups(world));
+    }
+
+    /** From an archive that nobody waits for, as it was at some moment. */
+    public static Restores ofTrailingArchive(World world) {
+        return new Restores(world, new ArchiveCopies(world));
+    }
+
+    private static Copies backups(World world) {
+        Copier copier = new Copier(world);
+        copier.start();
+        return copier;
+    }
+
+    private Restores(World world, Copies copies) {
         this.world = world;
         time = world.time();
         client = world.client();
-        copier = new Copier(world);
-        copier.start();
+        this.copies = copies;
         steps = new RestoreSteps(world);
         time.repeat(time.between(20, 200), world::isFaulty, () -> {
             int first = time.random().nextInt(SELLERS.size() - 1);
@@ -80,8 +92,8 @@ public final class Restores implements Scenario {
 
     @Override
     public String unfinished() {
-        return open > 0 || copier.copies().isEmpty()
-                ? open + " requests are open, and " + copier.copies().size() + " backups are taken"
+        return open > 0 || copies.count() == 0
+                ? open + " requests are open, and " + copies.count() + " backups are taken"
                 : "";
     }
 
@@ -93,20 +105,14 @@ public final class Restores implements Scenario {
                 .toList();
         List<String> entriesBefore = entries();
         Map<String, Long> payableBefore = payable();
-        List<Copier.Copy> midSplit = copier.copies().stream()
-                .filter(each -> each.manifest().placement().splits().all().stream()
-                        .anyMatch(split -> split.stage() == Split.Stage.FILLING))
-                .toList();
-        time.count("restores from the middle of a split", midSplit.isEmpty() ? 0 : 1);
-        Copier.Copy copy = time.any(midSplit.isEmpty() ? copier.copies() : midSplit);
-        Disk backup = copier.write(copy);
+        Runnable restore = copies.pick();
         world.machines().forEach(Machine::kill);
         await(world.gateway()::isIdle, "the gateway to rest");
         world.gateway().setWeather(Weather.INSTANT);
         time.passMs(world.shape().keyTtlMs() + 1000);
         Set<String> moved = moneyMoved();
 
-        steps.startAndPromote(copy, backup);
+        restore.run();
         client.call(
                 "PUT",
                 "/v1/sellers/a/payouts/early",

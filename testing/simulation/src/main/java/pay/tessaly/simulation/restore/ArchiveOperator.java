@@ -49,7 +49,7 @@ public final class ArchiveOperator implements Foreground {
     }
 
     public long liveClusterId() {
-        return open().placement().clusterId();
+        return open().source().placement().clusterId();
     }
 
     private long newClusterId() {

@@ -119,7 +119,7 @@ public final class TotalLoss implements Scenario {
         }
     }
 
-    private static boolean isSplitting(Placement placement) {
+    public static boolean isSplitting(Placement placement) {
         return placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
     }
 

@@ -41,6 +41,11 @@ public final class Enabling implements Scenario {
         return enabling;
     }
 
+    /** The body that makes payments wait for the archive, or not. */
+    public static String waiting(boolean waits) {
+        return "{\"url\": \"" + MemoryStore.URL + "\", \"wait\": " + waits + "}";
+    }
+
     public boolean isOn() {
         return open.isEmpty();
     }

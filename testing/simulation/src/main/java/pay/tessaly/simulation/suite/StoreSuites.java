@@ -2,6 +2,9 @@ package pay.tessaly.simulation.suite;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.backup.Restores;
+import pay.tessaly.simulation.backup.TrailingStories;
+import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.store.EarlyLoss;
@@ -30,6 +33,22 @@ final class StoreSuites {
                         GateStories.COUNT),
                 new Listed(new Suite("enable-archive", Shape::small, StoreSuites::enabling), 12),
                 new Listed(new Suite("early-loss", StoreSuites::earlyLossShape, StoreSuites::earlyLoss), 6),
+                new Listed(
+                        new Suite(
+                                "trailing",
+                                time -> Shape.small(time).withShards(2, 2).withKeyTtlMs(40_000),
+                                world -> List.of(
+                                                Restores.ofTrailingArchive(world),
+                                                new Faults(world),
+                                                Splitter.atRandom(world))
+                                        .reversed()),
+                        4),
+                new Listed(
+                        new Suite(
+                                "trailing-stories",
+                                TrailingStories::shape,
+                                world -> List.of(new TrailingStories(world))),
+                        TrailingStories.COUNT),
                 new Listed(new Suite("flaky-store", Shape::small, StoreSuites::flakyStore), 12),
                 new Listed(new Suite("store-outage", StoreSuites::outageShape, StoreSuites::outage), 6),
                 new Listed(
@@ -51,7 +70,7 @@ final class StoreSuites {
         return Suites.standard(world, Enabling.underFaults(world), new StoreWeather(world), Splitter.atRandom(world));
     }
 
-    /** A shard uploads one segment at a time, so a slow store keeps up only with segments that take longer to fill. */
+    /** A shard uploads few segments at a time, so a slow store keeps up only with segments that take longer to fill. */
     private static Shape earlyLossShape(Timeline time) {
         return Shape.small(time)
                 .withLogSegmentBytes(40_000)

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +42,24 @@ class ArchiveStoreTest {
         assertThatThrownBy(() -> new ArchiveOperator(world).takeOver(() -> {}))
                 .hasMessageContaining("ignores conditional writes");
         assertThat(world.store().objects().keySet()).noneMatch(name -> name.endsWith("sealed"));
+    }
+
+    @Test
+    void aBaseWaitsForTheLastSegmentBelowIt() {
+        IntStream.range(0, 100).forEach(number -> shop.sell("c" + number, "a"));
+        Set<String> refused = new HashSet<>();
+        world.store().refuseWrites(name -> {
+            boolean isSegment = name.contains("/history/1/");
+            if (isSegment) {
+                refused.add(name);
+            }
+            return isSegment;
+        });
+        shop.call("PUT", Enabling.PATH, ENABLE);
+        world.time().passMs(20_000);
+
+        assertThat(refused).as("all are under way").hasSizeBetween(1, 3);
+        assertThat(world.store().objects().keySet()).noneMatch(name -> name.contains("/base/1/"));
     }
 
     /** The longer history is beyond a new leader's first listing. */
