@@ -52,7 +52,6 @@ plant long-lease elections replica/ProposalBatcher '< Consensus.LEASE_MS' '< 100
 plant lease-from-answer close-calls replica/ProposalBatcher 'Math.max(confirmedMs, round.sentMs)' 'loop.nowMs()'
 plant no-wait-after-start close-calls raft/Voting 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
 plant tenure-in-hand-over elections replica/Voter 'endBatcher(successor);' ''
-plant stand-within-lease close-calls raft/Voting 'following.leaderSilentMs() >= HEARTBEAT_TIMEOUT_MS' true
 
 # Hand-overs under load.
 plant drain-starved busy-drain replica/LeadershipTransfer 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'

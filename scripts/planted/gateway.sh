@@ -8,7 +8,7 @@ plant fixed-timeout slow-gateway gateway/CallTimeouts 'MAX_MS = 20_000' 'MAX_MS 
 plant strays-are-a-limit stray-refusals admission/AdaptiveRateLimit 'MAX_STRAY_SHARE = 0.6' 'MAX_STRAY_SHARE = -1'
 plant poll-without-end pending-payouts gateway/PollSchedule 'pendingAnswers <= PROMPT_POLLS' true 'ageMs / 2' 0L
 plant no-fsync faults store/Segments 'file.sync();' ''
-plant no-fence faults gateway/InFlightCall '!dispatcher.leader().holdsLease()' false
+plant no-fence faults gateway/InFlightCall '!dispatcher.mayMake(this)' false
 plant new-key-on-retry faults gateway/HttpGateway 'References.key(' '++sent + References.key(' \
   'private final References references;' 'private final References references; private int sent;' \
   'private static String keyOf(' 'private String keyOf('

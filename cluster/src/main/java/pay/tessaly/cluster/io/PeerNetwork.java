@@ -101,6 +101,7 @@ public final class PeerNetwork implements Network {
     private final List<Map<String, Link>> linksByLoop;
     private final List<Map<String, Accepted>> acceptedByLoop;
     private volatile BiConsumer<String, byte[]> receiver = (_, _) -> {};
+    private volatile Consumer<String> onClosed = _ -> {};
 
     public PeerNetwork(List<EventLoop> loops, String ownAddress, String secret, @Nullable Tls tls) {
         this.tls = tls;
@@ -123,6 +124,11 @@ public final class PeerNetwork implements Network {
     /** Turns away nodes whose build is older than what this gives at the time. */
     public void require(Supplier<FeatureLevel> level) {
         requiredLevel = level;
+    }
+
+    /** The listener gets a peer's address, on any loop, whenever the connection that was in use for it closes. */
+    public void onClosed(Consumer<String> listener) {
+        onClosed = listener;
     }
 
     public void listen(EventLoopGroup group, InetSocketAddress address, BiConsumer<String, byte[]> receiver) {
@@ -201,6 +207,7 @@ public final class PeerNetwork implements Network {
         link.proven = channel;
         channel.closeFuture().addListener(_ -> {
             if (channel.equals(link.proven)) {
+                onClosed.accept(address);
                 redialLater(loop, address, link);
             }
         });

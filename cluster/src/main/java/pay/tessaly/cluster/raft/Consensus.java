@@ -27,7 +27,7 @@ import pay.tessaly.cluster.store.ShardLog;
 public final class Consensus {
     static final long HEARTBEAT_TIMEOUT_MS = 700;
 
-    /** A follower helps elect nobody for the heartbeat timeout after it last heard its leader. The rest is slack. */
+    /** A successor counts it as the heartbeat timeout: see {@link EarlierLeases}. The rest is slack. */
     public static final long LEASE_MS = HEARTBEAT_TIMEOUT_MS * 3 / 4;
 
     /** A replica that lacks no more than this is current. */
@@ -55,6 +55,9 @@ public final class Consensus {
         boolean counts(int replicaId);
 
         List<Integer> succession();
+
+        /** Whether every replica knows to outwait a lease, so that a follower may give its leader up early. From V0_5. */
+        boolean electsEarly();
     }
 
     private final Loop loop;
@@ -66,6 +69,8 @@ public final class Consensus {
     private final ElectionTimer elections;
     private final Replication replication;
     private final Following following;
+    private final LeaderWatch watch;
+    private final EarlierLeases earlierLeases;
     private final Voting voting;
     private final Patience patience;
     private final Confirmations renewals;
@@ -76,18 +81,36 @@ public final class Consensus {
         this.log = log;
         this.owner = owner;
         elections = new ElectionTimer(replicaId, loop, log);
-        tasks = new Tasks(loop, this::leaderSilentMs, this::onCandidacy);
+        watch = new LeaderWatch(loop, this::mayGiveLeaderUp, this::giveLeaderUp);
+        earlierLeases = new EarlierLeases(loop, watch);
+        tasks = new Tasks(loop, watch::loyalForMs, this::onCandidacy);
         member = new RaftMember(replicaId, replicas, loop, log, tasks, owner, new Requests());
         followers = new Followers(replicaId, replicas);
         replication = new Replication(member, loop, log, followers);
-        following = new Following(member, loop, log, owner::fellBehind);
-        voting = new Voting(member, loop, log, owner, elections, following);
+        following = new Following(member, loop, log, watch, owner::fellBehind);
+        voting = new Voting(member, loop, log, owner, elections, watch, earlierLeases);
         patience = new Patience(loop, replication::keepHeardWithin);
         renewals = new Confirmations(replicas);
     }
 
-    private long leaderSilentMs() {
-        return following.leaderSilentMs();
+    private boolean mayGiveLeaderUp() {
+        return !tasks.isStopped() && owner.electsEarly() && leader() != Shard.NO_REPLICA_ID && !isLeader();
+    }
+
+    private void giveLeaderUp() {
+        member.giveLeaderUp();
+    }
+
+    /** A hint that this replica's node has died. It is no proof, since a proxy or a firewall may close a connection too. */
+    public void onConnectionClosed(int replicaId) {
+        if (replicaId == leader()) {
+            watch.onConnectionClosed();
+        }
+    }
+
+    /** For a leader: within this time, every earlier leader's lease has ended. */
+    public long earlierLeaseLeftMs() {
+        return earlierLeases.leftMs();
     }
 
     private void onCandidacy(Runnable startNextTerm) {
@@ -159,9 +182,19 @@ public final class Consensus {
         replication.confirmByNextAppends(task);
     }
 
+    /** For a leader: whether an entry is uncommitted, and not just for its own disk's sake. */
+    public boolean awaitsFollowers() {
+        return !log.last().equals(log.applied()) && !replication.awaitsOwnDisk();
+    }
+
     /** Runs the task once a majority has renewed this leader's lease, or never. It waits for no disk, and needs V0_4. */
     public void renew(Runnable task) {
-        renewals.add(task);
+        renewals.add(() -> {
+            if (awaitsFollowers()) {
+                patience.onFollowersSlow();
+            }
+            task.run();
+        });
         Renewal request = new Renewal(member.self(), log.term(), false, renewals.newest());
         member.others().filter(member::counts).forEach(follower -> member.transmit(follower, request, 0));
     }
@@ -237,6 +270,7 @@ public final class Consensus {
             replication.reset();
             renewals.clear();
             if (isLeader()) {
+                watch.onElected();
                 patience.onElected(elections.tookMs());
             } else {
                 patience.end();

@@ -16,24 +16,19 @@ final class Following {
     private final RaftMember member;
     private final Loop loop;
     private final ShardLog log;
+    private final LeaderWatch watch;
     private final IntConsumer fellBehind;
     private boolean isFailing;
     private long failingSinceMs;
-    private long followedMs;
     private long leaderCommitIndex = Long.MAX_VALUE;
 
     /** @param fellBehind given the leader whose state is needed */
-    Following(RaftMember member, Loop loop, ShardLog log, IntConsumer fellBehind) {
+    Following(RaftMember member, Loop loop, ShardLog log, LeaderWatch watch, IntConsumer fellBehind) {
         this.member = member;
         this.loop = loop;
         this.log = log;
         this.fellBehind = fellBehind;
-        followedMs = loop.nowMs();
-    }
-
-    /** Since it last heard a leader, or started. */
-    long leaderSilentMs() {
-        return loop.nowMs() - followedMs;
+        this.watch = watch;
     }
 
     boolean keepsUp() {
@@ -46,7 +41,7 @@ final class Following {
 
     void receive(AppendEntriesRequest request) {
         if (request.getTerm() >= log.term()) {
-            followedMs = loop.nowMs();
+            watch.onHeard();
             leaderCommitIndex = request.getCommitIndex();
         }
         member.handle(request);
@@ -55,7 +50,7 @@ final class Following {
     /** The library takes the request as a heartbeat, and commits up to it if the log matches. The answer is ours. */
     void receive(int from, InstallSnapshotRequest request) {
         if (request.getTerm() >= log.term()) {
-            followedMs = loop.nowMs();
+            watch.onHeard();
         }
         member.handle(request);
         if (member.isStopped() || request.getTerm() != log.term()) {
@@ -76,7 +71,7 @@ final class Following {
 
     void receive(int from, Renewal request) {
         if (request.term() == log.term() && member.leader() == from) {
-            followedMs = loop.nowMs();
+            watch.onHeard();
             member.noteLeaderHeard();
             member.transmit(from, new Renewal(member.self(), log.term(), true, request.number()), 0);
         }

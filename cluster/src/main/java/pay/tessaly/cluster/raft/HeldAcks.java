@@ -47,6 +47,10 @@ final class HeldAcks {
         }
     }
 
+    boolean holdsAny() {
+        return !held.isEmpty();
+    }
+
     private void release() {
         while (!unsynced.isEmpty() && log.isDurable(unsynced.getFirst().walPosition)) {
             syncedIndex = unsynced.remove().index;

@@ -6,7 +6,8 @@ import pay.tessaly.cluster.host.Loop;
 /**
  * Lets a leader wait longer for its followers while everything is slow. A leader that hears nothing for the heartbeat
  * timeout steps down, and where a commit takes longer than that, each would do so before its first. So one whose
- * election was slow allows for that, until a commit is quick. The lease is no longer for it.
+ * election was slow allows for that, until a commit is quick. So does one whose followers answer but are slow to sync,
+ * since none of them would do better. The lease is no longer for it.
  */
 final class Patience {
     private static final long SLOW_ELECTION_MS = Consensus.HEARTBEAT_TIMEOUT_MS / 2;
@@ -18,6 +19,7 @@ final class Patience {
     private final LongConsumer vouchForHeardWithinMs;
     private long extraMs;
     private long proposedMs;
+    private long committedMs = Long.MIN_VALUE;
     private boolean renewing;
 
     Patience(Loop loop, LongConsumer vouchForHeardWithinMs) {
@@ -31,13 +33,18 @@ final class Patience {
         renewLater();
     }
 
+    /** A majority has just answered, and has yet to sync the oldest entry that is uncommitted. */
+    void onFollowersSlow() {
+        extraMs = Math.clamp(2 * (loop.nowMs() - Math.max(proposedMs, committedMs)), extraMs, MAX_EXTRA_MS);
+        renewLater();
+    }
+
     void onProposed() {
-        if (extraMs > 0) {
-            proposedMs = loop.nowMs();
-        }
+        proposedMs = loop.nowMs();
     }
 
     void onCommit() {
+        committedMs = loop.nowMs();
         if (extraMs > 0 && loop.nowMs() - proposedMs < QUICK_COMMIT_MS) {
             end();
         }

@@ -43,6 +43,7 @@ final class RaftCodec {
     private static final int VOTED = 7;
     private static final int TAKE_OVER = 8;
     private static final int RENEWAL = 9;
+    private static final int VOTED_EARLY = 10;
 
     private RaftCodec() {}
 
@@ -95,6 +96,7 @@ final class RaftCodec {
             case TriggerLeaderElectionRequest m ->
                 out.number(TAKE_OVER).number(m.getLastLogTerm()).number(m.getLastLogIndex());
             case Renewal m -> out.number(RENEWAL).flag(m.isAnswer()).number(m.number());
+            case EarlyVote m -> out.number(VOTED_EARLY).number(m.leaseLeftMs());
             default -> throw new IllegalArgumentException("never sent: " + message);
         }
     }
@@ -134,13 +136,8 @@ final class RaftCodec {
                         .setGranted(in.flag())
                         .build();
             case VOTE -> vote(from, term, LogPosition.read(in), in.flag());
-            case VOTED ->
-                MODELS.createVoteResponseBuilder()
-                        .setGroupId(GROUP)
-                        .setSender(from)
-                        .setTerm(term)
-                        .setGranted(in.flag())
-                        .build();
+            case VOTED -> voted(from, term, in.flag());
+            case VOTED_EARLY -> new EarlyVote(from, term, in.number());
             case TAKE_OVER ->
                 MODELS.createTriggerLeaderElectionRequestBuilder()
                         .setGroupId(GROUP)
@@ -253,6 +250,15 @@ final class RaftCodec {
                 .setLastLogTerm(last.term())
                 .setLastLogIndex(last.index())
                 .setSticky(sticky)
+                .build();
+    }
+
+    static VoteResponse voted(RaftEndpoint from, int term, boolean granted) {
+        return MODELS.createVoteResponseBuilder()
+                .setGroupId(GROUP)
+                .setSender(from)
+                .setTerm(term)
+                .setGranted(granted)
                 .build();
     }
 

@@ -161,6 +161,15 @@ final class RaftMember {
         node.leaderHeartbeatReceived();
     }
 
+    /** For a follower: does now what the library would once the heartbeat timeout had passed. */
+    void giveLeaderUp() {
+        tasks.execute(() -> {
+            tasks.skip(Consensus.HEARTBEAT_TIMEOUT_MS);
+            node.leader(null);
+            node.runPreVote();
+        });
+    }
+
     void replicate(byte[] batch) {
         node.replicate(new KeptBatches.Payload(batch));
     }

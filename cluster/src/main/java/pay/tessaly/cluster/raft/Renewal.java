@@ -1,7 +1,6 @@
 package pay.tessaly.cluster.raft;
 
 import io.microraft.RaftEndpoint;
-import io.microraft.model.message.RaftMessage;
 
 /**
  * A leader's request to renew its lease, or a follower's consent. It vouches for no log, so it waits for no disk. A follower
@@ -9,19 +8,4 @@ import io.microraft.model.message.RaftMessage;
  *
  * @param number see {@link Confirmations}
  */
-record Renewal(RaftEndpoint from, int term, boolean isAnswer, long number) implements RaftMessage {
-    @Override
-    public Object getGroupId() {
-        return RaftCodec.GROUP;
-    }
-
-    @Override
-    public RaftEndpoint getSender() {
-        return from;
-    }
-
-    @Override
-    public int getTerm() {
-        return term;
-    }
-}
+record Renewal(RaftEndpoint from, int term, boolean isAnswer, long number) implements OwnMessage {}

@@ -67,6 +67,10 @@ final class Replication {
         }
     }
 
+    boolean awaitsOwnDisk() {
+        return acks.holdsAny();
+    }
+
     void confirmByNextAppends(Runnable task) {
         confirmations.add(() -> member.guarded(task));
     }

@@ -27,16 +27,16 @@ final class Tasks extends Clock implements RaftNodeExecutor {
     private static final long HURRIED_PRE_VOTE_MS = 20;
 
     private final Loop loop;
-    private final LongSupplier leaderSilentMs;
+    private final LongSupplier loyalForMs;
     private final Consumer<Runnable> electionTimeouts;
-    private final long startedMs;
+    private long startedMs;
     private final ArrayDeque<Runnable> queue = new ArrayDeque<>();
     private boolean running;
     private boolean stopped;
 
     /** @param electionTimeouts is given the task that starts a candidate's next term, and decides when that is due */
-    Tasks(Loop loop, LongSupplier leaderSilentMs, Consumer<Runnable> electionTimeouts) {
-        this.leaderSilentMs = leaderSilentMs;
+    Tasks(Loop loop, LongSupplier loyalForMs, Consumer<Runnable> electionTimeouts) {
+        this.loyalForMs = loyalForMs;
         this.loop = loop;
         this.electionTimeouts = electionTimeouts;
         startedMs = loop.nowMs();
@@ -73,7 +73,7 @@ final class Tasks extends Clock implements RaftNodeExecutor {
             electionTimeouts.accept(() -> execute(task));
             return;
         }
-        long leftMs = Consensus.HEARTBEAT_TIMEOUT_MS - leaderSilentMs.getAsLong();
+        long leftMs = loyalForMs.getAsLong();
         long delayMs = task instanceof PreVoteTimeoutTask && leftMs <= 0 && leftMs > -HURRY_MS
                 ? HURRIED_PRE_VOTE_MS
                 : unit.toMillis(delay) / SPEED_UP;
@@ -90,6 +90,11 @@ final class Tasks extends Clock implements RaftNodeExecutor {
         loop.execute(() -> {
             throw new IllegalStateException("a replica failed", failure);
         });
+    }
+
+    /** Puts the library's clock forward. */
+    void skip(long durationMs) {
+        startedMs -= durationMs;
     }
 
     void stop() {

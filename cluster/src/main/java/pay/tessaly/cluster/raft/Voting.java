@@ -12,7 +12,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardLog;
 
-/** Screens the messages of elections, so that none goes against a lease, the restart rule or a quorum mark. */
+/** Screens the messages of elections, so that none goes against the restart rule or a quorum mark, and no lease goes untold. */
 final class Voting {
 
     private final RaftMember member;
@@ -20,8 +20,14 @@ final class Voting {
     private final ShardLog log;
     private final Consensus.Owner owner;
     private final ElectionTimer elections;
-    private final Following following;
+    private final LeaderWatch watch;
+    private final EarlierLeases leases;
     private final long startedMs;
+
+    /** The last candidate that a leader asked to stand, and its term. That leader had ended its lease, and outwaited earlier ones. */
+    private int heir;
+
+    private int heirsTerm;
 
     Voting(
             RaftMember member,
@@ -29,13 +35,15 @@ final class Voting {
             ShardLog log,
             Consensus.Owner owner,
             ElectionTimer elections,
-            Following following) {
+            LeaderWatch watch,
+            EarlierLeases leases) {
         this.member = member;
         this.loop = loop;
         this.log = log;
         this.owner = owner;
         this.elections = elections;
-        this.following = following;
+        this.watch = watch;
+        this.leases = leases;
         startedMs = loop.nowMs();
     }
 
@@ -48,17 +56,22 @@ final class Voting {
                 }
                 handleIfMayElect(request, last);
             }
-            case VoteRequest request ->
+            case VoteRequest request -> {
+                noteIfHeir(from, request);
                 handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+            }
+            case EarlyVote vote -> {
+                leases.onEarlyVote(vote.leaseLeftMs());
+                receive(from, RaftCodec.voted(vote.from(), vote.term(), true));
+            }
             case TriggerLeaderElectionRequest _ when !owner.counts(member.replicaId()) -> {}
             case TriggerLeaderElectionRequest request -> handleIfMayElect(request, log.last());
             case PreVoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
             case VoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
-            // The library stands as soon as a higher term makes it forget its leader, whose lease it may just have
-            // renewed.
+            // The library stands as soon as a higher term makes it forget its leader, which may be well.
             case PreVoteResponse response
             when response.isGranted() -> {
-                if (following.leaderSilentMs() >= HEARTBEAT_TIMEOUT_MS && !elections.defersToCandidate()) {
+                if (watch.loyalForMs() <= 0 && !elections.defersToCandidate()) {
                     handleIfMayElect(response, log.last());
                 }
             }
@@ -83,6 +96,19 @@ final class Voting {
         }
     }
 
+    private void noteIfHeir(int candidate, VoteRequest request) {
+        if (!request.isSticky()) {
+            heir = candidate;
+            heirsTerm = request.getTerm();
+        }
+    }
+
+    private void voteFor(int candidate, int term) {
+        if (candidate != heir || term != heirsTerm) {
+            leases.onVoting();
+        }
+    }
+
     private boolean mayStandWith(int voter) {
         return owner.counts(member.replicaId()) && owner.counts(voter);
     }
@@ -103,7 +129,16 @@ final class Voting {
             when response.isGranted() -> {
                 long decidedMs = loop.nowMs();
                 log.whenDurable(() -> elections.onVoteGranted(response.getTerm(), decidedMs));
-                member.transmitWhenDurable(to, response);
+                voteFor(to, response.getTerm());
+                // Below that level, a follower votes within the timeout only for the leader whose lease it renewed.
+                boolean isEarly = leases.leftMs() > 0 && owner.electsEarly();
+                member.transmitWhenDurable(
+                        to, isEarly ? new EarlyVote(member.self(), response.getTerm(), leases.leftMs()) : response);
+            }
+            case VoteRequest request -> {
+                noteIfHeir(member.replicaId(), request);
+                voteFor(member.replicaId(), request.getTerm());
+                member.transmitWhenDurable(to, request);
             }
             default -> member.transmitWhenDurable(to, message);
         }

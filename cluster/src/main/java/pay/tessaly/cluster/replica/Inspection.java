@@ -9,7 +9,8 @@ import pay.tessaly.cluster.store.LogPosition;
 /**
  * A look inside one loaded replica, to compare it with its peers. It is good only until the reactor's next task.
  *
- * @param leased whether it may call the gateway
+ * @param leased whether it may make any gateway call
+ * @param leasedForNewWork whether it may at least make those of its own new checkouts
  * @param machine the state as of {@code applied}
  * @param lagging the state machine as it is, which on a follower may be before {@code applied}
  */
@@ -17,6 +18,7 @@ public record Inspection(
         int term,
         boolean leading,
         boolean leased,
+        boolean leasedForNewWork,
         LogPosition applied,
         Encodable machine,
         Supplier<ShardHistory> historySource,

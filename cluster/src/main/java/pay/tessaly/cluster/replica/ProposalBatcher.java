@@ -84,6 +84,7 @@ final class ProposalBatcher implements Leader {
     private @Nullable QuorumMark nextMark;
     private boolean marking;
     private final long startedMs;
+    private final long earlierLeaseEndMs;
     private final long firstEntry;
     private long lastEntry;
     private long confirmedMs;
@@ -121,6 +122,7 @@ final class ProposalBatcher implements Leader {
         loop = reactor.loop();
         bulkhead = reactor.bulkhead();
         startedMs = loop.nowMs();
+        earlierLeaseEndMs = consensus.earlierLeaseLeftMs() + loop.nowMs();
         pacer = new RoundPacer(loop.nowMs());
         this.consensus = consensus;
         this.lacksRoom = lacksRoom;
@@ -396,11 +398,11 @@ final class ProposalBatcher implements Leader {
 
     /**
      * Rounds that follow each other and take over half a lease leave gaps in it, and those that take a whole one leave nothing.
-     * A round that sticks after quick ones gets no renewal, since that would put off the election of a successor.
+     * A round that sticks on this node's disk after quick ones gets no renewal, since that would put off the election of a successor.
      */
     private void renewBesideSlowRounds() {
         long sentMs = loop.nowMs();
-        if (lastCommitTookMs > Consensus.LEASE_MS / 2
+        if ((lastCommitTookMs > Consensus.LEASE_MS / 2 || isStuckOnFollowers())
                 && inFlight() > 0
                 && sentMs >= nextRenewalMs
                 && sentMs - confirmedMs > Consensus.LEASE_MS / 3) {
@@ -412,6 +414,12 @@ final class ProposalBatcher implements Leader {
                 }
             });
         }
+    }
+
+    private boolean isStuckOnFollowers() {
+        return !committing.isEmpty()
+                && loop.nowMs() - committing.element().sentMs > Consensus.LEASE_MS / 3
+                && consensus.awaitsFollowers();
     }
 
     /** Stops sending rounds, and runs the task once none is in flight. The task must end this spell. */
@@ -439,6 +447,16 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public boolean holdsLease() {
+        return holdsLeaseForNewWork() && earlierLeaseLeftMs() == 0;
+    }
+
+    @Override
+    public long earlierLeaseLeftMs() {
+        return Math.max(0, earlierLeaseEndMs - loop.nowMs());
+    }
+
+    @Override
+    public boolean holdsLeaseForNewWork() {
         return !failed && !ended && loop.nowMs() - confirmedMs < Consensus.LEASE_MS && gate.holdsLease();
     }
 

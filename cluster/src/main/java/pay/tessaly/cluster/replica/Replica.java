@@ -15,6 +15,7 @@ import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogPosition;
@@ -179,6 +180,12 @@ final class Replica {
         publish();
     }
 
+    void onConnectionClosed(String address) {
+        if (voter != null) {
+            voter.onConnectionClosed(address);
+        }
+    }
+
     void onPeer(Decoder message) {
         if (voter != null) {
             voter.receive(message);
@@ -313,7 +320,8 @@ final class Replica {
                 : new Inspection(
                         store.log().term(),
                         voter != null && voter.isLeader(),
-                        voter != null && voter.holdsLease(),
+                        voter != null && voter.asLeader(Leader::holdsLease),
+                        voter != null && voter.asLeader(Leader::holdsLeaseForNewWork),
                         store.log().applied(),
                         out -> guarded(() -> applier.write(out)),
                         () -> {

@@ -99,6 +99,10 @@ public final class Replicas {
         }
     }
 
+    public void onConnectionClosed(String address) {
+        byShard.values().forEach(replica -> replica.onConnectionClosed(address));
+    }
+
     public @Nullable Inspection inspect(int shard) {
         Replica replica = byShard.get(shard);
         return replica == null ? null : replica.inspect();

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -17,6 +19,7 @@ import pay.tessaly.cluster.replica.PeerLink.Kind;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
@@ -218,7 +221,11 @@ final class Voter implements Consensus.Owner {
         log.mark().absences().forEach(absence -> peers.send(absence.replicaId(), Kind.EXCLUDED, _ -> {}));
     }
 
+    /** A successor that was asked to stand waits for no lease, so none may be left. */
     private void considerHandingOver(ProposalBatcher current, Consensus group) {
+        if (group.earlierLeaseLeftMs() > 0) {
+            return;
+        }
         int successor =
                 current.hasFailed() ? handOver.anySuccessor(group) : handOver.successor(group, current.isBusy());
         if (successor != Shard.NO_REPLICA_ID) {
@@ -413,6 +420,19 @@ final class Voter implements Consensus.Owner {
         return shard().succession();
     }
 
+    @Override
+    public boolean electsEarly() {
+        return reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_5);
+    }
+
+    void onConnectionClosed(String address) {
+        for (int each = 0; consensus != null && each < shard().replicas(); each++) {
+            if (reactor.view().placement().address(shardId, each).equals(address)) {
+                consensus.onConnectionClosed(each);
+            }
+        }
+    }
+
     boolean isLeader() {
         return consensus != null && consensus.isLeader();
     }
@@ -421,8 +441,8 @@ final class Voter implements Consensus.Owner {
         return consensus != null && consensus.leader() != Shard.NO_REPLICA_ID;
     }
 
-    boolean holdsLease() {
-        return batcher != null && batcher.holdsLease();
+    boolean asLeader(Predicate<Leader> test) {
+        return batcher != null && test.test(batcher);
     }
 
     ReplicaStatus status() {

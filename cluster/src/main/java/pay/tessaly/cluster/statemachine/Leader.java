@@ -12,10 +12,16 @@ public interface Leader {
     void propose(Encodable command);
 
     /**
-     * Whether no other replica can be leading yet, and no restore can have taken the cluster over. It assumes only that
+     * Whether no other replica holds a lease, or can act on this leader's work yet, and no restore can have taken the cluster over. It assumes only that
      * the nodes' clocks run at about one speed.
      */
     boolean holdsLease();
+
+    /** The same but for {@link #earlierLeaseLeftMs}, which is enough for work that no earlier leader knows of. */
+    boolean holdsLeaseForNewWork();
+
+    /** For so long, a leader that was deposed early may still act on the work that this one has inherited. */
+    long earlierLeaseLeftMs();
 
     Gate gate();
 

@@ -3,9 +3,11 @@ package pay.tessaly.engine.gateway;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -56,6 +58,9 @@ public final class CallDispatcher {
     /** By checkout. A void's next attempt opens before its last is settled, so for a moment there are two. */
     private final Map<String, Integer> openVoids = new HashMap<>();
 
+    /** Those that it has started while an earlier leader's lease may run. That leader knows nothing of them. */
+    private final Set<String> ownCheckouts = new HashSet<>();
+
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
     private ObjLongConsumer<Outcome> onStrayAuthorization = (_, _) -> {};
@@ -88,6 +93,11 @@ public final class CallDispatcher {
 
     /** Takes on a call that has just been committed. */
     public void start(GatewayCall call) {
+        if (call.ref().kind() == OperationRef.Kind.AUTHORIZATION
+                && call.ref().attempt() == 1
+                && leader.earlierLeaseLeftMs() > 0) {
+            ownCheckouts.add(call.ref().owner());
+        }
         if (call.isBarred()) {
             resume(call);
         } else {
@@ -348,9 +358,16 @@ public final class CallDispatcher {
         return gatherer;
     }
 
-    /** Whether this replica is sure that it still leads. */
+    /** Whether this replica is sure that it still leads, and that no earlier leader calls any more. */
     boolean mayCall() {
         return !ended && leader.holdsLease();
+    }
+
+    /** The same, for this call alone. */
+    boolean mayMake(InFlightCall call) {
+        return leader.holdsLease()
+                || (leader.holdsLeaseForNewWork()
+                        && ownCheckouts.contains(call.ref().owner()));
     }
 
     LongProofs longProofs() {

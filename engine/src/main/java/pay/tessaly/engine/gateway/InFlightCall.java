@@ -90,13 +90,15 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         this.origin = origin;
         scheduler = dispatcher.gateways().of(call);
         if (origin != CallSafety.Origin.NOBODY) {
-            // Any earlier leader has stopped sending by now.
-            safety = newSafety(dispatcher.loop().nowMs(), ageMs, origin);
+            // Every proof counts from when the last earlier leader has stopped sending.
+            long leftMs = dispatcher.leader().earlierLeaseLeftMs();
+            long stoppedMs = dispatcher.loop().nowMs() + leftMs;
+            safety = newSafety(stoppedMs, ageMs + leftMs, origin);
             pendingAnswers = PollSchedule.inheritedPendingAnswers(kind, ageMs(call));
             if (call.isBarred()) {
-                safety.bar(dispatcher.loop().nowMs());
+                safety.bar(stoppedMs);
             }
-            dispatcher.longProofs().resume(call.ref(), safety);
+            dispatcher.longProofs().resume(call.ref(), safety, stoppedMs);
         }
         scheduler.opened(this);
     }
@@ -184,7 +186,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (over) {
             return false;
         }
-        if (!dispatcher.leader().holdsLease()) {
+        if (!dispatcher.mayMake(this)) {
             dispatcher.leaseWaiters().add(this);
             return false;
         }

@@ -58,15 +58,15 @@ record LongProofs(
                 && (saved == null || saved.cause() != SpoiledKeys.Cause.OPERATOR);
     }
 
-    /** Goes on with an earlier leader's proof, if it saved one. */
-    void resume(OperationRef ref, CallSafety safety) {
+    /** Goes on with an earlier leader's proof, if it saved one. No such leader sends after {@code stoppedMs}. */
+    void resume(OperationRef ref, CallSafety safety, long stoppedMs) {
         SpoiledKeys.Wait saved = spoiled.find(ref, loop.wallMs());
         if (saved != null) {
             long passedMs = Math.max(0, loop.wallMs() - saved.notedMs() - CLOCKS_APART_MS);
             long leftMs = saved.leftMs() - passedMs;
             switch (saved.cause()) {
-                case STORED_ERROR -> safety.resumeProof(leftMs, loop.nowMs());
-                case REJECTED -> safety.resumeRejection(leftMs, loop.nowMs());
+                case STORED_ERROR -> safety.resumeProof(leftMs, stoppedMs);
+                case REJECTED -> safety.resumeRejection(leftMs, stoppedMs);
                 case OPERATOR -> safety.failByOperator();
             }
         }

@@ -55,6 +55,16 @@ public final class Stint implements Leader {
     }
 
     @Override
+    public boolean holdsLeaseForNewWork() {
+        return !over && leader.holdsLeaseForNewWork();
+    }
+
+    @Override
+    public long earlierLeaseLeftMs() {
+        return leader.earlierLeaseLeftMs();
+    }
+
+    @Override
     public Gate gate() {
         return leader.gate();
     }

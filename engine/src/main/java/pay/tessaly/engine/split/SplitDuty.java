@@ -46,13 +46,17 @@ public final class SplitDuty implements Duty {
                 });
     }
 
-    /** An outbox shares one stream at most, so a child first sees its parent's entries posted. */
+    /**
+     * An outbox shares one stream at most, so a child first sees its parent's entries posted. And a child waits for no lease of
+     * its parent's, so no earlier leader's may be left.
+     */
     private @Nullable Answer admitGive(int child, HashSlice slice) {
         if (ownership.heir(child) != null) {
             return DONE;
         }
         if (!slice.equals(ownership.slice().given())
-                || state.orchestrator.outbox().isSharing()) {
+                || state.orchestrator.outbox().isSharing()
+                || stint.earlierLeaseLeftMs() > 0) {
             return Answer.unavailable("the shard can't be split yet");
         }
         stint.endForSplit(child);

@@ -60,6 +60,16 @@ class GatewaySchedulerTest {
         public void propose(Encodable command) {}
 
         @Override
+        public boolean holdsLeaseForNewWork() {
+            return holdsLease();
+        }
+
+        @Override
+        public long earlierLeaseLeftMs() {
+            return 0;
+        }
+
+        @Override
         public boolean holdsLease() {
             looksAtLease++;
             return hasLease;

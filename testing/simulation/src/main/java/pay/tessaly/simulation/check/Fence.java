@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -17,15 +18,24 @@ import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.World;
 
-/** A node starts no gateway call for a shard once another has been elected to lead it, or for an id that it has given away. */
+/**
+ * A node starts no gateway call for an id that it has given away, or for a shard that another leader has taken over. One that was
+ * deposed early may call for one lease at most, and meanwhile its successor calls only for what it has started itself.
+ */
 public final class Fence implements Scenario {
     /** The kind and the owner in the reference of a write or a search. */
     private static final Pattern REFERENCE = Pattern.compile("reference(?:\":\"|=)[^:]+:(\\w):([^:]+):");
 
+    private static final long LONGEST_OVERLAP_MS = 530;
+
     private final World world;
     private final TrueOwners owners;
     private final Map<Integer, Integer> latestTermLed = new HashMap<>();
+    private final Map<Integer, Integer> latestTermTakenOver = new HashMap<>();
+    private final Map<Canaries.Term, Long> seenDeposedMs = new HashMap<>();
+    private final Map<String, Canaries.Term> firstCaller = new HashMap<>();
     private final Canaries canaries = new Canaries(this::termsOf);
+    private boolean hasSeenEarlyLevel;
 
     public Fence(World world) {
         this.world = world;
@@ -42,9 +52,47 @@ public final class Fence implements Scenario {
         }
         String kind = reference.group(1).equals("p") ? ShardKinds.LEDGER : ShardKinds.CHECKOUT;
         int shard = owners.of(caller.node().view().placement(), kind, reference.group(2));
-        if (!leads(caller, shard) && !canaries.allows(caller, request)) {
-            world.time().fail(caller + " called the gateway for shard " + shard + " after it was deposed", null);
+        String wrong = "";
+        if (!leads(caller, shard)) {
+            wrong = " after it was deposed";
+        } else if (!isOwnCheckout(termOf(caller, shard), reference, request) && hasRivalWithLease(caller, shard)) {
+            wrong = " within an earlier leader's lease";
         }
+        if (!wrong.isEmpty() && !canaries.allows(caller, request)) {
+            world.time().fail(caller + " called the gateway for shard " + shard + wrong, null);
+        }
+    }
+
+    /** Whether the first request for this checkout was this term's authorization. An earlier term must then never call for it. */
+    private boolean isOwnCheckout(Canaries.Term term, Matcher reference, Request request) {
+        if (reference.group(1).equals("p")) {
+            return false;
+        }
+        boolean writes = !request.method().equals("GET");
+        if (writes && request.target().startsWith("/v1/authorizations")) {
+            firstCaller.putIfAbsent(reference.group(2), term);
+        }
+        Canaries.Term first = firstCaller.get(reference.group(2));
+        if (writes
+                && first != null
+                && first.shard() == term.shard()
+                && first.number() > term.number()
+                && latestTermLed.getOrDefault(term.shard(), 0) > term.number()) {
+            world.time().fail("two leaders of shard " + term.shard() + " called the gateway for one checkout", null);
+        }
+        return term.equals(first);
+    }
+
+    private boolean hasRivalWithLease(Machine caller, int shard) {
+        int term = termOf(caller, shard).number();
+        return world.machines().stream()
+                .map(machine -> machine.inspect(shard))
+                .anyMatch(replica -> replica != null && replica.term() < term && replica.leasedForNewWork());
+    }
+
+    private static Canaries.Term termOf(Machine caller, int shard) {
+        return new Canaries.Term(
+                shard, requireNonNull(caller.node().inspect(shard)).term());
     }
 
     private boolean leads(Machine caller, int shard) {
@@ -52,18 +100,30 @@ public final class Fence implements Scenario {
             Inspection replica = machine.inspect(shard);
             if (replica != null && replica.leading()) {
                 latestTermLed.merge(shard, replica.term(), Math::max);
+                latestTermTakenOver.merge(shard, replica.leased() ? replica.term() : 0, Math::max);
             }
         }
         Inspection own = caller.node().inspect(shard);
-        return own != null && own.leading() && own.term() >= latestTermLed.getOrDefault(shard, 0);
+        if (own == null || !own.leading() || own.term() < latestTermTakenOver.getOrDefault(shard, 0)) {
+            return false;
+        }
+        long nowMs = world.time().nowMs();
+        return own.term() >= latestTermLed.getOrDefault(shard, 0)
+                || (electsEarly()
+                        && nowMs - seenDeposedMs.computeIfAbsent(termOf(caller, shard), _ -> nowMs)
+                                < LONGEST_OVERLAP_MS);
+    }
+
+    private boolean electsEarly() {
+        hasSeenEarlyLevel |= world.placement().orElseThrow().featureLevel().atLeast(FeatureLevel.V0_5);
+        return hasSeenEarlyLevel;
     }
 
     private Set<Canaries.Term> termsOf(Machine caller) {
         return caller.node().view().placement().shards().stream()
                 .map(Shard::id)
                 .filter(shard -> shard != Shard.DIRECTORY_ID && leads(caller, shard))
-                .map(shard -> new Canaries.Term(
-                        shard, requireNonNull(caller.node().inspect(shard)).term()))
+                .map(shard -> termOf(caller, shard))
                 .collect(Collectors.toSet());
     }
 }

@@ -26,6 +26,7 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         VOTED,
         TAKE_OVER,
         RENEWAL,
+        VOTED_EARLY,
         PROBE,
         REPORT,
         LEAVING,
@@ -47,7 +48,8 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
             return new PeerMessage(from, to, Kind.values()[Kind.PROBE.ordinal() + type - 1], List.of(), arrival);
         }
         skip(1, body);
-        Kind kind = Kind.values()[body.count()];
+        Kind sent = Kind.values()[body.count()];
+        Kind kind = sent == Kind.VOTED_EARLY ? Kind.VOTED : sent;
         return new PeerMessage(from, to, kind, kind == Kind.APPEND ? entries(body) : List.of(), arrival);
     }
 

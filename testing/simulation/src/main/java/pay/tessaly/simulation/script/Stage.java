@@ -125,7 +125,8 @@ final class Stage {
         for (Inspection one : leaders) {
             for (Inspection other : leaders) {
                 Violation.unless(
-                        !one.leased() || other.term() <= one.term(), "a leader was elected within another's lease");
+                        !one.leasedForNewWork() || !other.leased() || other.term() <= one.term(),
+                        "a leader took over within another's lease");
             }
         }
     }

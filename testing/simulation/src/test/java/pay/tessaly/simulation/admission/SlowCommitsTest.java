@@ -87,13 +87,7 @@ class SlowCommitsTest {
     }
 
     @Test
-    void withTheSlowestDisksEverySaleCompletesAndTheLeaseMostlyHolds() {
-        assertThat(withEachSeed(() -> leasedTenthsAroundASale(1200))).allMatch(tenths -> tenths > 300);
-    }
-
-    @Test
-    @ExpectedToFail(value = "slowest-disks-leave-shards-leaderless", withExceptions = AssertionError.class)
-    void andNearlyAlways() {
+    void withTheSlowestDisksEverySaleCompletesAndTheLeaseNearlyAlwaysHolds() {
         assertThat(withEachSeed(() -> leasedTenthsAroundASale(1200))).allMatch(tenths -> tenths > LEAST_LEASED_TENTHS);
     }
 
@@ -129,8 +123,15 @@ class SlowCommitsTest {
         world.wires().add(new Wires.Trouble(Set.of(old), Set.copyOf(others), 1, 0, false));
         time.passMs(600);
 
-        assertThat(old.inspect(CHECKOUT_SHARD)).extracting(Inspection::leased).isEqualTo(false);
+        assertThat(old.inspect(CHECKOUT_SHARD))
+                .extracting(Inspection::leasedForNewWork)
+                .isEqualTo(false);
         assertThat(others).noneMatch(machine -> machine.leads(CHECKOUT_SHARD));
+    }
+
+    @Test
+    void aBackupBeginsWithinAFewTriesAtASecondForEachSync() {
+        assertThat(backupBegins(1000)).isTrue();
     }
 
     @Test
@@ -138,11 +139,6 @@ class SlowCommitsTest {
         assertThat(withEachSeed(() -> backupBegins(800)))
                 .filteredOn(began -> began)
                 .hasSizeGreaterThanOrEqualTo(24);
-    }
-
-    @Test
-    void aBackupBeginsWithinAFewTriesAtASecondForEachSync() {
-        assertThat(backupBegins(1000)).isTrue();
     }
 
     @Test
