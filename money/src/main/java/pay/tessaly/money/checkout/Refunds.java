@@ -64,19 +64,29 @@ record Refunds(
         return refund;
     }
 
-    /** See {@link RestorationCommand.RefundToSources}. */
+    /** See {@link RestorationCommand.RefundToSources}. A failure of its capture, which was booked first, is taken to have come after it. */
     Reply askWithoutCard(CheckoutCommand.AskRefund asked, Context context) {
+        if (sagas.find(Saga.key(asked.checkout(), asked.id())) != null) {
+            return ask(asked, false, context);
+        }
         Checkout checkout = checkouts.find(asked.checkout());
         int leg = checkout == null ? -1 : checkout.order().legOf(asked.seller());
-        boolean isAllowed = sagas.find(Saga.key(asked.checkout(), asked.id())) != null
-                || (checkout != null && leg >= 0 && goesToSources(checkout, leg, asked.amount()));
-        return isAllowed ? ask(asked, false, context) : Verdict.WOULD_FAIL;
+        if (checkout == null || leg < 0 || !checkout.isSold(leg) || !goesToSources(checkout, leg, asked.amount())) {
+            return Verdict.WOULD_FAIL;
+        }
+        Order.Leg sold = checkout.sold(leg);
+        if (refundable.find(checkout.key(), sold.seller()).captureFailed) {
+            context.clawbacks().makeRoom(checkout, leg, sold.card(), sold.funding(), context);
+        }
+        Reply reply = ask(asked, false, context);
+        context.clawbacks().review(checkout.key(), sold.seller(), context);
+        return reply;
     }
 
     private boolean goesToSources(Checkout checkout, int leg, long amount) {
         Order.Leg sold = checkout.sold(leg);
         LegBalance balance = refundable.find(checkout.key(), sold.seller());
-        return amount <= balance.refundable(sold.split())
+        return amount <= balance.refundable(sold.split()) + balance.unsold
                 && balance.nextFunding(sold, amount).total() == amount;
     }
 

@@ -234,7 +234,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
     /** A chargeback may have lowered the attempt's amount. */
     private void reopen(int leg, Trace attempt) {
         Step reversal = steps().reversal(leg);
-        long withheld = checkout.sold(leg).split().amount() - attempt.amount();
+        long withheld = checkout.sold(leg).card() - attempt.amount();
         long withheldNext = reversal.withheldNext();
         reversal.withhold(withheld);
         while (!reversal.isOpen() || reversal.attempt() < attempt.ref().attempt() || reversal.withheld() != withheld) {

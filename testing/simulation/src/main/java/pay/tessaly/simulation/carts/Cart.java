@@ -155,7 +155,17 @@ final class Cart {
     }
 
     private void fail(OperationType type, JsonNode leg) {
+        if (!factsRace && type == OperationType.REFUND && calls.stream().anyMatch(Cart::dependsOnEarlierRefunds)) {
+            return;
+        }
         made(type, leg).ifPresent(operation -> tell("failures", Orders.object(), operation));
+    }
+
+    /** The gateway has no record of its shares. So a restore refuses it, as the manual says, if an earlier refund has come back since. */
+    private static boolean dependsOnEarlierRefunds(Call call) {
+        return call.target.contains("/full-refunds/")
+                || (call.target.contains("/refunds/")
+                        && call.reply.body().path("card_amount").asLong(1) == 0);
     }
 
     private void dispute(JsonNode leg) {
@@ -222,6 +232,7 @@ final class Cart {
         for (Call call : List.copyOf(calls)) {
             if (!call.reply.isSuccess()
                     || call.reply.text("reason").equals("exceeds_captured")
+                    || (call.reply.body().has("refunds") && call.reply.number("amount") == 0)
                     || call.target.endsWith("/allocation") != allocations) {
                 continue;
             }

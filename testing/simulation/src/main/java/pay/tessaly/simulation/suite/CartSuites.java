@@ -3,6 +3,7 @@ package pay.tessaly.simulation.suite;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.simulation.backup.RestoredCarts;
 import pay.tessaly.simulation.carts.Carts;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
@@ -27,7 +28,13 @@ final class CartSuites {
                                 Shape::small,
                                 world -> carts(world, new Upgrade(world)),
                                 FeatureLevel.V0_4),
-                        2));
+                        2),
+                new Suites.Listed(
+                        new Suite(
+                                "carts-restore",
+                                time -> Shape.small(time).withFaultyMs(1),
+                                world -> List.of(new RestoredCarts(world))),
+                        4));
     }
 
     private static List<Scenario> carts(World world, Scenario... more) {

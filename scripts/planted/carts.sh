@@ -1,0 +1,26 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# What the card is asked for.
+plant card-pays-gross carts checkout/Order 'total += leg.card();' 'total += leg.split.amount();'
+plant reduced-keeps-coupon carts checkout/Order 'least, terms.amount() - least' 'least, (terms.amount() - least) / 2'
+
+# Who gets a refund, and who bears it.
+plant refund-skips-sources carts checkout/Refund 'entry.shared(shares.funding(), 0)' 'entry'
+plant declined-keeps-funding carts checkout/LegBalance 'fundingRefunded = fundingRefunded.beyond(shares.funding());' ''
+plant fee-not-capped carts checkout/LegBalance 'fee > feeLeft(leg)' false
+plant chosen-shares-evened carts checkout/Clawbacks 'balance.isAllocated() && !balance.captureFailed' false
+plant returned-keeps-goodwill carts checkout/Clawbacks 'returned.platformShare()' 0
+
+# Late facts.
+plant failure-keeps-funding carts checkout/Clawbacks 'funding.beyond(balance.fundingUnsold)' 'Funding.NONE'
+plant chargeback-takes-funding carts checkout/Clawbacks 'Math.min(balance.disputed(), card)' 'Math.min(balance.disputed(), sold.split().amount() - balance.refundedByClient())'
+plant win-keeps-allocation carts checkout/Clawbacks '.afterWin(fact.amount)' ''
+
+# The platform's accounts.
+plant shipping-is-payable carts journal/Entry 'isRevenue ? Account.REVENUE : account' account
+plant source-not-summed carts journal/Balances 'source.post(posting, position);' ''
+
+# A restore that lost history.
+plant cardless-leg-dropped carts-restore checkout/Reinstatement 'leg.card() > 0 || soldNothing(voiding)' true
+plant lost-refund-all-card carts-restore checkout/RefundTerms 'card + (parts.matches()' 'card + 0 * (parts.matches()'
