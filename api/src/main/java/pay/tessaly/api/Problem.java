@@ -116,6 +116,11 @@ public final class Problem extends RuntimeException {
                         "the gateway doesn't show this, but promises no bounds; have an operator look before it is made anew");
             case EXCEEDS_HELD ->
                 new Problem(409, "exceeds_held", "the amount is more than platform:tax holds in this currency");
+            case GATEWAY_RETIRED ->
+                new Problem(
+                        409,
+                        "gateway_retired",
+                        "the gateway that would pay this is retired; an admin must set it to draining first");
             case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
             case SPREAD_OVER_GATEWAYS ->
                 unavailable(

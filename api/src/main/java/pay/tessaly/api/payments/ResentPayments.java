@@ -19,6 +19,7 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.EveryGateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
@@ -57,6 +58,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
     public void write(Exchange exchange, Shard shard, CheckoutCommand.Submit submit, Consumer<Decoder> then) {
         Order order = submit.order();
         Runnable asNew = () -> exchange.write(shard, submit, then);
+        GatewayRoster roster = GatewayRoster.of(exchange.placement());
         var authorization = new OperationRef(OperationRef.Kind.AUTHORIZATION, submit.id(), "", 1);
         Runnable asResent = () -> {
             var resent = new RestorationCommand.Resubmit(submit.id(), order, submit.origin());
@@ -72,7 +74,8 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                 () -> search(
                         exchange,
                         authorization,
-                        hold -> hold.isFor(order.cardTotal(), order.currency()),
+                        hold -> hold.isFor(order.cardTotal(), order.currency())
+                                && order.rankOf(roster.placeOf(hold.gateway(), submit.id()), roster.founded()) >= 0,
                         ifUntraced,
                         _ -> asResent.run()));
     }
@@ -288,7 +291,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
         for (int copy = 0; copy < most; copy++) {
             exchange.reactor().loop().schedule(copy * SEARCH_AGAIN_MS, () -> {
                 if (!hasResult[0]) {
-                    new EveryGateway(gateways.apply(exchange.reactor())).search(ref, (result, found) -> {
+                    new EveryGateway(gateways.apply(exchange.reactor()), true).search(ref, (result, found) -> {
                         if (!hasResult[0]) {
                             hasResult[0] = true;
                             then.accept(result, found);

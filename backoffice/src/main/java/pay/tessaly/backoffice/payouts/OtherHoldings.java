@@ -22,9 +22,9 @@ public final class OtherHoldings {
     private Holdings sum;
     private int unanswered;
 
-    private OtherHoldings(int gateways, int shards, Consumer<Holdings> then) {
+    private OtherHoldings(GatewayRoster gateways, int shards, Consumer<Holdings> then) {
         this.then = then;
-        sum = Holdings.zero(gateways);
+        sum = Holdings.zero(gateways.count()).withRetired(gateways.retired());
         unanswered = shards;
     }
 
@@ -44,7 +44,7 @@ public final class OtherHoldings {
         List<Shard> others = placement.shards(ShardKinds.LEDGER).stream()
                 .filter(shard -> shard.id() != payingShard)
                 .toList();
-        var reading = new OtherHoldings(GatewayRoster.of(placement).count(), others.size(), then);
+        var reading = new OtherHoldings(GatewayRoster.of(placement), others.size(), then);
         if (others.isEmpty()) {
             then.accept(reading.sum);
             return;

@@ -29,10 +29,6 @@ record MatchKeys(References references, int founded, Books books) {
         return Long.compareUnsigned(key - movement.fingerprint(), MAX_GATEWAYS) < 0;
     }
 
-    boolean tellGatewaysApart() {
-        return tellApart(0);
-    }
-
     /** Whether this gateway's rows need more than their fingerprints. */
     boolean tellApart(int gateway) {
         return (founded > 1 || gateway > 0) && books.level().atLeast(FeatureLevel.V0_4);

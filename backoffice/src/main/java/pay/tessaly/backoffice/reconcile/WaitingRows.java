@@ -160,7 +160,7 @@ final class WaitingRows {
             Consumer<Decoder> matched,
             long nowMs,
             long historyEnd) {
-        boolean isApart = keys.tellGatewaysApart();
+        boolean isApart = keys.tellApart(cursor.gateway);
         PackedRows rows = new PackedRows(packed).only(entry -> {
             long place = place(cursor.gateway, entry.seq());
             if (entry.seq() <= cursor.takenSeq && !inherited.remove(place)) {

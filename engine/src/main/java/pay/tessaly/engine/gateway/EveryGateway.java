@@ -7,21 +7,21 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
- * Looks for an operation whose saga a restore has lost, and with it the choice of its gateway. A checkout is at the one that its
- * id hashes to. A payout may be at any, so it counts as absent only if each has said so.
+ * Looks for an operation whose saga a restore has lost, and with it the choice of its gateway. It may be at any, so it
+ * counts as absent only if each has said so.
+ *
+ * @param asksRetired false once the restore is finished, so that a closed account doesn't stop payouts for good
  */
-public record EveryGateway(Gateways gateways) {
+public record EveryGateway(Gateways gateways, boolean asksRetired) {
     private record Answer(GatewayResult result, List<GatewayOperation> operations) {}
 
-    /** Like {@link Gateway#searchAny}. If several have operations, it gives those of the one that has got furthest. */
+    /** Like {@link Gateway#searchAny}. Of a payout that several have, it gives the operations of the one that has got furthest. */
     public void search(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
         askEach(
-                ref,
                 (place, done) -> gateways.at(place)
                         .gateway()
                         .searchAny(
@@ -44,14 +44,20 @@ public record EveryGateway(Gateways gateways) {
                                     answer.operations.isEmpty() && answer.result != GatewayResult.Nothing.NOT_FOUND)
                             .findFirst()
                             .orElse(best);
-                    then.accept(unsure.result, unsure.operations);
+                    boolean givesAll = !unsure.operations.isEmpty() && ref.kind() != OperationRef.Kind.PAYOUT;
+                    then.accept(
+                            unsure.result,
+                            givesAll
+                                    ? answers.stream()
+                                            .flatMap(answer -> answer.operations.stream())
+                                            .toList()
+                                    : unsure.operations);
                 });
     }
 
     /** Like {@link Gateway#readAny}. */
     public void read(OperationRef ref, String operation, Consumer<GatewayResult> then) {
         askEach(
-                ref,
                 (place, done) -> gateways.at(place)
                         .gateway()
                         .readAny(ref, operation, result -> done.accept(new Answer(result, List.of()))),
@@ -63,19 +69,17 @@ public record EveryGateway(Gateways gateways) {
     }
 
     /** @param then gets the answers in the order of their places */
-    private void askEach(OperationRef ref, BiConsumer<Integer, Consumer<Answer>> ask, Consumer<List<Answer>> then) {
-        if (ref.kind() != OperationRef.Kind.PAYOUT) {
-            ask.accept(
-                    GatewayNumber.BY_HASH.place(ref.owner(), gateways.roster().founded()),
-                    answer -> then.accept(List.of(answer)));
-            return;
-        }
-        int count = gateways.roster().count();
+    private void askEach(BiConsumer<Integer, Consumer<Answer>> ask, Consumer<List<Answer>> then) {
+        List<GatewayEntry> all = gateways.roster().all();
+        List<GatewayEntry> inUse =
+                all.stream().filter(entry -> asksRetired || !entry.isRetired()).toList();
+        List<GatewayEntry> asked = inUse.isEmpty() ? all : inUse;
         Map<Integer, Answer> answers = new TreeMap<>();
-        IntStream.range(0, count)
+        asked.stream()
+                .map(GatewayEntry::place)
                 .forEach(place -> ask.accept(place, answer -> {
                     answers.put(place, answer);
-                    if (answers.size() == count) {
+                    if (answers.size() == asked.size()) {
                         then.accept(List.copyOf(answers.values()));
                     }
                 }));

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 
 /**
  * The cluster's gateways by their places: those of {@code --gateway}, and then the ones that were added. It only grows.
@@ -75,6 +76,21 @@ public record GatewayRoster(List<GatewayEntry> all, int founded) {
 
     public boolean isRetired(int place) {
         return place < all.size() && all.get(place).isRetired();
+    }
+
+    public GatewaySet retired() {
+        return all.stream()
+                .filter(GatewayEntry::isRetired)
+                .map(GatewayEntry::place)
+                .reduce(GatewaySet.NONE, GatewaySet::with, GatewaySet::with);
+    }
+
+    /** Those that a payout may go to, if it asks for this one, or for none. */
+    public List<GatewayEntry> payers(GatewayNumber wanted) {
+        return all.stream()
+                .filter(entry -> !entry.isRetired()
+                        && (!wanted.isRecorded() || entry.number().equals(wanted)))
+                .toList();
     }
 
     public boolean isActive(int place) {

@@ -9,30 +9,38 @@ import java.util.function.Consumer;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
-/** Asks the gateway for one checkout's holds, and releases each but the one that the checkout has committed. */
+/** Asks one gateway for one checkout's holds, and releases each but the one that the checkout has committed. */
 final class HoldSearch {
     private final CallDispatcher dispatcher;
+    final GatewayScheduler scheduler;
     private final List<String> releasedBefore;
     private final Map<String, SpareHold> found = new LinkedHashMap<>(0);
 
     /** The keys of the attempts up to this one are closed. */
     private int closedUpTo;
 
-    HoldSearch(CallDispatcher dispatcher, List<String> releasedBefore) {
+    HoldSearch(CallDispatcher dispatcher, GatewayScheduler scheduler, List<String> releasedBefore) {
+        this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.releasedBefore = releasedBefore;
     }
 
-    static GatewayCall authorizationOf(Checkout checkout) {
+    /** Whether the checkout has left this gateway, so that every hold there is spare. */
+    boolean isAbandonedBy(Checkout checkout) {
+        return dispatcher.gateways().of(checkout).place() != scheduler.place();
+    }
+
+    GatewayCall authorizationOf(Checkout checkout) {
         return checkout.steps()
                 .authorization()
                 .call(
                         OperationRef.Kind.AUTHORIZATION,
                         checkout.key(),
                         "",
-                        checkout.gateway(),
+                        GatewayNumber.of(scheduler.place() + 1),
                         checkout.order().cardTotal(),
                         checkout.order().currency(),
                         "");
@@ -40,11 +48,7 @@ final class HoldSearch {
 
     /** @param ifNoneIsLeft gets the answer, unless it says nothing or shows a spare hold that has yet to be released */
     void search(Checkout checkout, Consumer<GatewayResult> ifNoneIsLeft) {
-        dispatcher
-                .gateways()
-                .of(checkout)
-                .gateway()
-                .searchAll(authorizationOf(checkout), reader(checkout, ifNoneIsLeft));
+        scheduler.gateway().searchAll(authorizationOf(checkout), reader(checkout, ifNoneIsLeft));
     }
 
     /**
@@ -56,7 +60,7 @@ final class HoldSearch {
         int attempt = Math.min(closedUpTo + 1, last.ref().attempt());
         var ref = new OperationRef(OperationRef.Kind.AUTHORIZATION, checkout.key(), "", attempt);
         var call = new GatewayCall(ref, last.gateway(), 0, last.amount(), last.currency(), "", last.detail());
-        GatewayScheduler scheduler = dispatcher.gateways().of(checkout);
+
         scheduler.gateway().closeKey(call, reader(checkout, _ -> {
             closedUpTo = attempt;
             if (attempt == last.ref().attempt()) {
@@ -68,7 +72,7 @@ final class HoldSearch {
     }
 
     private BiConsumer<GatewayResult, List<String>> reader(Checkout checkout, Consumer<GatewayResult> ifNoneIsLeft) {
-        GatewayScheduler scheduler = dispatcher.gateways().of(checkout);
+
         long askedMs = dispatcher.loop().nowMs();
         return (answer, holds) -> {
             scheduler.observeUnqueued(answer, askedMs);
@@ -78,14 +82,21 @@ final class HoldSearch {
                             || answer == GatewayResult.Nothing.REFERENCE_TAKEN)) {
                 return;
             }
-            String own = checkout.steps().authorization().operation();
+            String own = isAbandonedBy(checkout)
+                    ? ""
+                    : checkout.steps().authorization().operation();
             List<SpareHold> spare = holds.stream()
-                    .filter(hold -> !hold.equals(own) && !releasedBefore.contains(hold))
+                    .filter(hold -> !hold.equals(own) && !releasedBefore.contains(nameOf(hold)))
                     .map(hold -> found.computeIfAbsent(hold, _ -> new SpareHold(dispatcher, scheduler, hold)))
                     .filter(hold -> !hold.isReleased())
                     .toList();
             if (!spare.isEmpty()) {
-                scheduler.meters().log().lateOperation(authorizationOf(checkout).ref());
+                if (!isAbandonedBy(checkout)) {
+                    scheduler
+                            .meters()
+                            .log()
+                            .lateOperation(authorizationOf(checkout).ref());
+                }
                 spare.forEach(hold -> hold.proceed(checkout));
             } else {
                 ifNoneIsLeft.accept(answer);
@@ -93,12 +104,17 @@ final class HoldSearch {
         };
     }
 
+    /** Two gateways may give the same id. */
+    private String nameOf(String hold) {
+        return scheduler.place() + " " + hold;
+    }
+
     /** The spare holds that no later search need deal with. */
     List<String> released() {
         List<String> released = new ArrayList<>(releasedBefore);
         found.forEach((id, hold) -> {
             if (hold.isReleased()) {
-                released.add(id);
+                released.add(nameOf(id));
             }
         });
         return released;

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 
@@ -59,7 +60,7 @@ final class SpareHold {
                     hold,
                     0,
                     () -> voidedMs = dispatcher.loop().nowMs());
-        } else if (checkout.order().manualCapture() || leg == checkout.order().legCount()) {
+        } else if (!mayHaveEarlyCaptures(checkout) || leg == checkout.order().legCount()) {
             released = true;
         } else if (!checkout.order().needsCard(leg)) {
             nextLeg();
@@ -67,6 +68,12 @@ final class SpareHold {
         } else if (checkout.isFinal()) {
             lookForCapture(checkout);
         }
+    }
+
+    private boolean mayHaveEarlyCaptures(Checkout checkout) {
+        return !checkout.order().manualCapture()
+                && !checkout.order().mayFailOver()
+                && dispatcher.gateways().of(checkout).place() == scheduler.place();
     }
 
     private void lookForCapture(Checkout checkout) {
@@ -112,7 +119,7 @@ final class SpareHold {
         var ref = new OperationRef(kind, checkout.key(), nameOf(subject), attempt);
         var call = new GatewayCall(
                 ref,
-                checkout.gateway(),
+                GatewayNumber.of(scheduler.place() + 1),
                 0,
                 amount,
                 checkout.order().currency(),

@@ -14,6 +14,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.money.checkout.Checkout;
@@ -188,7 +189,7 @@ final class DoubtedCheckouts {
             String id = unread.remove();
             if (shard.find(id) instanceof Checkout checkout && doubts(checkout)) {
                 reads++;
-                new RecordSearch(checkout, searches, this::unknownRows)
+                new RecordSearch(checkout, GatewayRoster.of(reactor.view().newest()), searches, this::unknownRows)
                         .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> {
                             reads--;
                             commit(checkout, record);
@@ -223,6 +224,7 @@ final class DoubtedCheckouts {
                                 .withTerms(requireNonNull(termsOf(row)), shard.level()));
             }
         }
+        record.relocation().ifPresent(leader::propose);
         leader.propose(
                 PartTag.RECONCILIATION.address(new ReconcileCommand.Reinstate(id, record.traces(), refunds, facts)));
         if (record.mayHaveSpareHold()) {

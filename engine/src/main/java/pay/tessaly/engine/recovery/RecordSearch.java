@@ -12,33 +12,48 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.SpareHolds;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.LegTerms;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.checkout.Trace;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
 
-/** Reads one checkout's whole record at the gateway, and picks the operations that are its own. */
+/** Reads one checkout's whole record at every gateway, and picks the gateway and the operations that are its own. */
 final class RecordSearch {
     /** An attempt that met a stored error left no operation, so this many after the last that did are searched for too. */
     private static final int ATTEMPTS_BEYOND = 8;
+
+    private static final int ANY_PLACE = -1;
 
     private final Checkout checkout;
     private final Order order;
     private final Searches searches;
     private final Function<OperationRef, List<String>> unknownRows;
     private final Map<OperationRef, List<GatewayOperation>> found = new HashMap<>();
+    private final GatewayRoster roster;
     private int unanswered;
 
+    /** Once it is chosen, the operations of other gateways no longer count. Their ids may be the same. */
+    private int place = ANY_PLACE;
+
     /** @param unknownRows gives the ids of the rows with a reference that aren't understood */
-    RecordSearch(Checkout checkout, Searches searches, Function<OperationRef, List<String>> unknownRows) {
+    RecordSearch(
+            Checkout checkout,
+            GatewayRoster roster,
+            Searches searches,
+            Function<OperationRef, List<String>> unknownRows) {
         this.unknownRows = unknownRows;
         this.checkout = checkout;
         this.searches = searches;
+        this.roster = roster;
         order = checkout.order();
     }
 
@@ -52,6 +67,7 @@ final class RecordSearch {
                 wanted(inFeed).distinct().filter(ref -> !found.containsKey(ref)).toList();
         unanswered = due.size();
         if (due.isEmpty()) {
+            place = ownPlace();
             then.accept(this);
         }
         for (OperationRef ref : due) {
@@ -107,7 +123,46 @@ final class RecordSearch {
 
     /** Whether the search has shown this operation, be it the checkout's own or not. */
     boolean shows(OperationRef ref, String operation) {
-        return shown(ref).stream().anyMatch(each -> each.id().equals(operation));
+        return found.getOrDefault(ref, List.of()).stream()
+                .anyMatch(each -> each.id().equals(operation));
+    }
+
+    /** That of a hold which it went on with, or else the last that it failed over to. */
+    private int ownPlace() {
+        int saved = roster.placeOf(checkout.gateway(), checkout.key());
+        if (!checkout.steps().authorization().isOpen() || checkout.awaitsShopper()) {
+            return saved;
+        }
+        return holds().filter(hold -> rankOf(placeOf(hold)) >= rankOf(saved))
+                .max(Comparator.<GatewayOperation, Boolean>comparing(hold ->
+                                hasChild(hold, Kind.CAPTURE) || (hasChild(hold, Kind.VOID) && !wasReleased(hold)))
+                        .thenComparingInt(hold -> rankOf(placeOf(hold)))
+                        .thenComparing(hold -> placeOf(hold) == saved))
+                .map(this::placeOf)
+                .orElse(saved);
+    }
+
+    private int rankOf(int gateway) {
+        return order.rankOf(gateway, roster.founded());
+    }
+
+    private int placeOf(GatewayOperation operation) {
+        return roster.placeOf(operation.gateway(), checkout.key());
+    }
+
+    /** The command that must come before its traces are applied, unless all is at the gateway that the checkout names. */
+    Optional<RestorationCommand> relocation() {
+        GatewaySet others = holds().map(this::placeOf)
+                .filter(each -> each != place)
+                .reduce(GatewaySet.NONE, GatewaySet::with, GatewaySet::with);
+        return others.isEmpty() && place == roster.placeOf(checkout.gateway(), checkout.key())
+                ? Optional.empty()
+                : Optional.of(new RestorationCommand.Relocate(checkout.key(), GatewayNumber.of(place + 1), others));
+    }
+
+    private boolean wasReleased(GatewayOperation hold) {
+        return shown(SpareHolds.voidOf(checkout.key(), hold.id())).stream()
+                .anyMatch(each -> placeOf(each) == placeOf(hold));
     }
 
     /** Whether the gateway may have a hold that the checkout doesn't use. */
@@ -154,8 +209,7 @@ final class RecordSearch {
         if (!step.isOpen() || checkout.awaitsShopper()) {
             return holds().filter(each -> each.id().equals(knownHold())).findFirst();
         }
-        return holds().filter(each ->
-                        shown(SpareHolds.voidOf(checkout.key(), each.id())).isEmpty())
+        return holds().filter(each -> !wasReleased(each))
                 .max(Comparator.<GatewayOperation, Boolean>comparing(each -> hasChild(each, Kind.VOID))
                         .thenComparing(each -> hasChild(each, Kind.CAPTURE))
                         .thenComparing(GatewayOperation.FURTHEST_LAST));
@@ -170,7 +224,7 @@ final class RecordSearch {
         return found.entrySet().stream()
                 .filter(each -> each.getKey().kind() == kind)
                 .flatMap(each -> each.getValue().stream())
-                .anyMatch(child -> child.parent().equals(hold.id()));
+                .anyMatch(child -> child.parent().equals(hold.id()) && placeOf(child) == placeOf(hold));
     }
 
     private Stream<GatewayOperation> holds() {
@@ -179,7 +233,9 @@ final class RecordSearch {
     }
 
     private List<GatewayOperation> shown(OperationRef ref) {
-        return found.getOrDefault(ref, List.of());
+        return found.getOrDefault(ref, List.of()).stream()
+                .filter(each -> place == ANY_PLACE || placeOf(each) == place)
+                .toList();
     }
 
     private OperationRef ref(Kind kind, String part, int attempt) {

@@ -43,7 +43,7 @@ final class Searches {
 
     private final Reactor reactor;
     private final Leader leader;
-    private final EveryGateway gateways;
+    private final Gateways all;
     private final ShardFeed feed;
     private final References references;
     private final SincePromotion sincePromotion;
@@ -54,7 +54,7 @@ final class Searches {
     Searches(Reactor reactor, Leader leader, Gateways all, ShardFeed feed, SincePromotion sincePromotion) {
         this.reactor = reactor;
         this.leader = leader;
-        gateways = new EveryGateway(all);
+        this.all = all;
         this.feed = feed;
         this.sincePromotion = sincePromotion;
         references = new References(reactor.view().placement().clusterName());
@@ -87,10 +87,14 @@ final class Searches {
         }
     }
 
+    private EveryGateway gateways() {
+        return new EveryGateway(all, RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE);
+    }
+
     private void send(Search search) {
         inFlight++;
         boolean isFinal = sincePromotion.isOutwaited();
-        gateways.search(search.ref, (gatewayResult, operations) -> {
+        gateways().search(search.ref, (gatewayResult, operations) -> {
             if (operations.isEmpty() && gatewayResult != GatewayResult.Nothing.NOT_FOUND) {
                 retry(search);
                 return;
@@ -118,7 +122,7 @@ final class Searches {
 
     private void conclude(Search search, Result result, Iterator<String> unread) {
         if (unread.hasNext()) {
-            gateways.read(search.ref, unread.next(), answer -> {
+            gateways().read(search.ref, unread.next(), answer -> {
                 if (answer.isAnswer() && !answer.isOperation()) {
                     leader.later(0, () -> conclude(search, result, unread));
                 } else {

@@ -20,6 +20,7 @@ public final class Subjects {
             case CheckoutCommand.CaptureLeg leg -> leg.id();
             case CheckoutCommand.CancelLeg leg -> leg.id();
             case CheckoutCommand.Challenged asked -> asked.ref().owner();
+            case CheckoutCommand.FailOver asked -> asked.ref().owner();
             case CheckoutCommand.Resume resume -> resume.id();
             case CheckoutCommand.PassedInTime passed -> passed.id();
             case CheckoutCommand.Undo undo -> undo.id();

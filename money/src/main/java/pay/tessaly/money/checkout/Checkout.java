@@ -15,6 +15,7 @@ import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Origin;
@@ -326,6 +327,7 @@ public final class Checkout implements Saga {
         return level.atLeast(FeatureLevel.V0_3)
                 && !order.manualCapture()
                 && order.threeDSecure() == null
+                && !order.mayFailOver()
                 && steps.authorization().attempt() == 1;
     }
 
@@ -481,6 +483,11 @@ public final class Checkout implements Saga {
     /** Where its hold is, and so its captures, void and refunds. */
     public GatewayNumber gateway() {
         return steps.gateway;
+    }
+
+    /** The other gateways that may have a hold for it, which it will never capture. */
+    public GatewaySet abandoned() {
+        return steps.abandoned;
     }
 
     public Requester requester() {

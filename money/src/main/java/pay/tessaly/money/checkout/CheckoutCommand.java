@@ -7,6 +7,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
@@ -35,6 +36,7 @@ public sealed interface CheckoutCommand extends Command {
     int RESUME = 71;
     int PASSED_IN_TIME = 72;
     int OF_RESTORE = 85;
+    int FAIL_OVER = 90;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -95,6 +97,10 @@ public sealed interface CheckoutCommand extends Command {
             if (provedNew) {
                 out.flag(true);
             }
+        }
+
+        public Submit at(GatewayNumber gateway) {
+            return new Submit(id, order, origin.at(gateway), provedNew);
         }
 
         public Submit asProvedNew() {
@@ -180,6 +186,20 @@ public sealed interface CheckoutCommand extends Command {
         @Override
         public void write(Encoder out) {
             out.number(PASSED_IN_TIME).text(id);
+        }
+    }
+
+    /** This attempt at an authorization is in doubt, and the next is to go to another gateway. */
+    record FailOver(OperationRef ref, GatewayNumber to) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_5;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            ref.write(out.number(FAIL_OVER));
+            out.number(to.number());
         }
     }
 
@@ -382,6 +402,7 @@ public sealed interface CheckoutCommand extends Command {
             case CAPTURE_LEG -> new CaptureLeg(in.text(), in.text(), LegTerms.read(in));
             case CANCEL_LEG -> new CancelLeg(in.text(), in.text());
             case CHALLENGED -> new Challenged(OperationRef.read(in), in.text(), in.text());
+            case FAIL_OVER -> new FailOver(OperationRef.read(in), GatewayNumber.of(in.count()));
             case RESUME -> new Resume(in.text());
             case PASSED_IN_TIME -> new PassedInTime(in.text());
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));

@@ -10,6 +10,7 @@ import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.Requester;
 
 /**
@@ -45,7 +46,8 @@ final class CheckoutForm {
     private static final int PER_LEG = 7;
     private static final int CHALLENGE = 8;
     private static final int RETURNS = 9;
-    private static final int LAST_TAG = RETURNS;
+    private static final int ABANDONED = 10;
+    private static final int LAST_TAG = ABANDONED;
 
     private CheckoutForm() {}
 
@@ -78,6 +80,7 @@ final class CheckoutForm {
                 .nested(PER_LEG, steps.perLeg)
                 .nested(CHALLENGE, steps.challenge)
                 .nested(RETURNS, checkout.returns.isEmpty() ? null : checkout.returns)
+                .nested(ABANDONED, steps.abandoned.isEmpty() ? null : steps.abandoned)
                 .end();
         checkout.order().write(out);
         out.nested(steps);
@@ -115,6 +118,7 @@ final class CheckoutForm {
             steps.perLeg = fields.nested(PER_LEG, PerLeg::read);
             steps.challenge = fields.nested(CHALLENGE, Challenge::read);
             checkout.returns = requireNonNullElse(fields.nested(RETURNS, Returns::read), Returns.NONE);
+            steps.abandoned = requireNonNullElse(fields.nested(ABANDONED, GatewaySet::read), GatewaySet.NONE);
         }
         return checkout;
     }

@@ -12,6 +12,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
@@ -31,7 +32,11 @@ public final class CheckoutSteps implements Encodable {
 
     private final String checkout;
     private final Order order;
-    final GatewayNumber gateway;
+
+    /** Only {@link GatewayMoves} changes these two, and the checkout stores them. */
+    GatewayNumber gateway;
+
+    GatewaySet abandoned = GatewaySet.NONE;
 
     /** In the order of the binary form: the authorization, the void, then each leg's capture and reversal. Null while packed. */
     private Step @Nullable [] all;
@@ -237,7 +242,7 @@ public final class CheckoutSteps implements Encodable {
         String seller = leg == NO_LEG ? "" : order.legs().get(leg).seller();
         long amount = leg == NO_LEG ? order.cardTotal() : sold(leg).card();
         String subject = kind == Kind.AUTHORIZATION
-                ? order.paymentMethod()
+                ? order.tokenAt(gateway)
                 : (kind == Kind.REVERSAL ? capture(leg) : authorization()).operation();
         GatewayCall call = step.call(kind, checkout, seller, gateway, amount, order.currency(), subject);
         GatewayCall.Detail detail = detailOf(kind, leg);

@@ -107,6 +107,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.CancelLeg(String id, String seller) ->
                 change(id, checkout -> PerLeg.cancel(checkout, seller, context), context);
             case CheckoutCommand.Challenged asked -> challenges.begin(asked, context);
+            case CheckoutCommand.FailOver asked -> GatewayMoves.apply(asked, this, context);
             case CheckoutCommand.Resume(String id) -> change(id, _ -> Verdict.OK, context);
             case CheckoutCommand.PassedInTime(String id) -> challenges.passedInTime(id, context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->

@@ -1,5 +1,7 @@
 package pay.tessaly.money.checkout;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.GatewayNumber;
 
 /**
  * What a client asks for in a checkout, with defaults filled in. It keeps its binary form and decodes its texts on demand,
@@ -36,7 +39,8 @@ public final class Order implements Encodable {
     /** {@link TaggedFields} end the order. All that is added from now on goes there. */
     private static final int HAS_FIELDS = 32;
 
-    private static final int LAST_TAG = 0;
+    private static final int PAYMENT_METHODS = 1;
+    private static final int LAST_TAG = PAYMENT_METHODS;
 
     /** Each leg ends with its {@link Funding}, and may be the platform's. */
     private static final int HAS_FUNDING = 64;
@@ -72,7 +76,8 @@ public final class Order implements Encodable {
             List<Leg> legs,
             Metadata metadata,
             Map<String, Deferral> deferrals,
-            @Nullable ThreeDSecure threeDSecure) {}
+            @Nullable ThreeDSecure threeDSecure,
+            List<PaymentMethod> paymentMethods) {}
 
     private final byte[] bytes;
     private final int timeoutS;
@@ -140,7 +145,7 @@ public final class Order implements Encodable {
             in.skipText().count();
         }
         if ((flags & HAS_FIELDS) != 0) {
-            TaggedFields.read(in, LAST_TAG);
+            readMethods(in);
         }
         return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, flags, legCount);
     }
@@ -158,6 +163,23 @@ public final class Order implements Encodable {
 
     public Order with(ThreeDSecure allowed) {
         return with(HAS_THREE_D_SECURE, allowed);
+    }
+
+    /** @param methods in the order of preference. They take the place of a plain token */
+    public Order withMethods(List<PaymentMethod> methods) {
+        return methods.isEmpty()
+                ? this
+                : with(
+                        HAS_FIELDS,
+                        out -> TaggedFields.write(out)
+                                .nested(PAYMENT_METHODS, to -> to.list(methods, PaymentMethod::write))
+                                .end());
+    }
+
+    private static List<PaymentMethod> readMethods(Decoder atFields) {
+        return requireNonNullElse(
+                TaggedFields.read(atFields, LAST_TAG).nested(PAYMENT_METHODS, in -> in.list(PaymentMethod::read)),
+                List.of());
     }
 
     /** Sets a flag and adds its fields at the end. So the flags that have fields must be set from the lowest up. */
@@ -197,7 +219,8 @@ public final class Order implements Encodable {
                     legs,
                     has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE,
                     has(HAS_DEFERRALS) ? readDeferrals(legs, in) : Map.of(),
-                    has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null);
+                    has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null,
+                    has(HAS_FIELDS) ? readMethods(in) : List.of());
         }
         return details;
     }
@@ -234,6 +257,39 @@ public final class Order implements Encodable {
 
     public String paymentMethod() {
         return details().paymentMethod;
+    }
+
+    /** Empty for an order with a plain token. */
+    public List<PaymentMethod> paymentMethods() {
+        return has(HAS_FIELDS) ? details().paymentMethods : List.of();
+    }
+
+    public boolean mayFailOver() {
+        return paymentMethods().size() > 1;
+    }
+
+    /** The plain token, if it names no method at this gateway. */
+    String tokenAt(GatewayNumber gateway) {
+        if (has(HAS_FIELDS)) {
+            for (PaymentMethod method : paymentMethods()) {
+                if (method.gateway().equals(gateway)) {
+                    return method.token();
+                }
+            }
+        }
+        return paymentMethod();
+    }
+
+    /**
+     * Where a gateway stands among its methods, or -1 if it can never be there.
+     *
+     * @param founded how many gateways a plain token works at. They all rank first
+     */
+    public int rankOf(int place, int founded) {
+        if (paymentMethods().isEmpty()) {
+            return place < founded ? 0 : -1;
+        }
+        return paymentMethods().stream().map(PaymentMethod::place).toList().indexOf(place);
     }
 
     public int timeoutS() {
@@ -320,6 +376,7 @@ public final class Order implements Encodable {
         return shopper().equals(other.shopper())
                 && currency().equals(other.currency())
                 && paymentMethod().equals(other.paymentMethod())
+                && paymentMethods().equals(other.paymentMethods())
                 && timeoutS == other.timeoutS
                 && flags == other.flags
                 && metadata().equals(other.metadata())

@@ -7,6 +7,8 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
 
@@ -21,6 +23,18 @@ public sealed interface RestorationCommand extends Command {
         @Override
         public @Nullable String subject() {
             return null;
+        }
+    }
+
+    /**
+     * The gateways' records show a checkout elsewhere than the backup did, or at several.
+     *
+     * @param abandoned the others that may have a hold for it
+     */
+    record Relocate(String subject, GatewayNumber gateway, GatewaySet abandoned) implements RestorationCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_5;
         }
     }
 
@@ -124,6 +138,8 @@ public sealed interface RestorationCommand extends Command {
             case Begin(long cluster) -> out.number(0).number(cluster);
             case Resubmit(String id, Order order, Origin origin) ->
                 order.write(origin.writeIfKnown(out.number(1)).text(id));
+            case Relocate(String id, GatewayNumber gateway, GatewaySet abandoned) ->
+                abandoned.write(out.number(9).text(id).number(gateway.number()));
             case BookRefund refund -> refund.writeFields(out.number(2));
             case RefundToSources refund -> refund.asked.write(out.number(3));
             case RefundAllToSources refund -> refund.asked.write(out.number(3));
@@ -139,6 +155,7 @@ public sealed interface RestorationCommand extends Command {
                 Origin origin = Origin.readIfKnown(in);
                 yield new Resubmit(in.text(), Order.read(in), origin);
             }
+            case 9 -> new Relocate(in.text(), GatewayNumber.of(in.count()), GatewaySet.read(in));
             case 2 -> BookRefund.read(in);
             case 3 ->
                 switch (CheckoutCommand.read(in)) {

@@ -10,6 +10,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Holdings;
+import pay.tessaly.money.saga.GatewayNumber;
 
 /** One shard's share of a run: a single pass over its accounts, in the order that they were opened. */
 public final class Sweep {
@@ -43,6 +44,10 @@ public final class Sweep {
 
     public String run() {
         return run;
+    }
+
+    public GatewayNumber gateway() {
+        return terms.gateway();
     }
 
     public String currency() {

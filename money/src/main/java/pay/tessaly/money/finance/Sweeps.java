@@ -26,7 +26,6 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Effects;
-import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -148,10 +147,12 @@ public final class Sweeps implements Encodable {
             sweep.progress.count(Fate.ID_TAKEN, amount);
             note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
         } else {
-            List<Draw> draws = elsewhere.gateways() > 0 && level.get().atLeast(FeatureLevel.V0_5)
+            List<Draw> draws = !sweep.terms.gateway().isRecorded()
+                            && elsewhere.gateways() > 0
+                            && level.get().atLeast(FeatureLevel.V0_5)
                     ? journal.gatewaysFor(seller, sweep.currency(), amount, elsewhere)
                             .draws()
-                    : List.of(new Draw(GatewayNumber.BY_HASH, amount));
+                    : List.of(new Draw(sweep.terms.gateway(), amount));
             payFirst(sweep, seller, id, draws, nowMs, effects);
             sweep.pending.add(seller);
             sweep.progress.count(Fate.PENDING, amount);

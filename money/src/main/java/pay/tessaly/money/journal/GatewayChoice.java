@@ -54,7 +54,9 @@ public record GatewayChoice(Holdings own, Holdings elsewhere, int home, long amo
 
     /** The richest first, but the seller's own before all if it has enough, which leaves other sellers' money where it is. */
     private List<Integer> ranked(IntToLongFunction funds) {
+        boolean areAllRetired = IntStream.range(0, elsewhere.gateways()).allMatch(elsewhere.retired()::has);
         return IntStream.range(0, elsewhere.gateways())
+                .filter(place -> areAllRetired || !elsewhere.retired().has(place))
                 .boxed()
                 .sorted(Comparator.<Integer, Boolean>comparing(
                                 place -> place == home && funds.applyAsLong(place) >= amount)

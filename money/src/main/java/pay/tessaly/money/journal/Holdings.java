@@ -9,18 +9,20 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.money.saga.GatewaySet;
 
 /**
  * What some ledger shards have at each gateway, in one currency. A list that ends early has nothing at the rest.
  *
  * @param overdrawn the sum of the slices that are below zero, as a positive amount
+ * @param retired those that pay nothing out
  */
-public record Holdings(List<Long> byPlace, List<Long> overdrawn) implements Encodable {
+public record Holdings(List<Long> byPlace, List<Long> overdrawn, GatewaySet retired) implements Encodable {
     public static final Holdings NONE = new Holdings(List.of());
 
     /** One shard's. */
     public Holdings(List<Long> byPlace) {
-        this(byPlace, byPlace.stream().map(amount -> Math.max(0, -amount)).toList());
+        this(byPlace, byPlace.stream().map(amount -> Math.max(0, -amount)).toList(), GatewaySet.NONE);
     }
 
     public static Holdings zero(int gateways) {
@@ -44,7 +46,11 @@ public record Holdings(List<Long> byPlace, List<Long> overdrawn) implements Enco
     }
 
     public Holdings plus(Holdings other) {
-        return new Holdings(sum(byPlace, other.byPlace), sum(overdrawn, other.overdrawn));
+        return new Holdings(sum(byPlace, other.byPlace), sum(overdrawn, other.overdrawn), retired.with(other.retired));
+    }
+
+    public Holdings withRetired(GatewaySet those) {
+        return new Holdings(byPlace, overdrawn, those);
     }
 
     private static List<Long> sum(List<Long> some, List<Long> more) {
@@ -65,9 +71,10 @@ public record Holdings(List<Long> byPlace, List<Long> overdrawn) implements Enco
     @Override
     public void write(Encoder out) {
         out.list(byPlace, (amount, to) -> to.number(amount)).list(overdrawn, (amount, to) -> to.number(amount));
+        retired.write(out);
     }
 
     public static Holdings read(Decoder in) {
-        return new Holdings(in.list(Decoder::number), in.list(Decoder::number));
+        return new Holdings(in.list(Decoder::number), in.list(Decoder::number), GatewaySet.read(in));
     }
 }

@@ -35,7 +35,9 @@ public enum Verdict implements Reply {
     EXCEEDS_CHARGEBACK,
     ALREADY_ALLOCATED,
     /** The gateways have a payout's amount together, but none has it alone. */
-    SPREAD_OVER_GATEWAYS;
+    SPREAD_OVER_GATEWAYS,
+    /** A refund or payout would go to a gateway that takes none. */
+    GATEWAY_RETIRED;
 
     public static final List<Verdict> ALL = List.of(values());
 
