@@ -5,84 +5,90 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import pay.tessaly.engine.json.Json;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.json.JsonValue;
+import pay.tessaly.engine.json.JsonValue.Kind;
+import pay.tessaly.engine.json.MalformedJsonException;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.money.journal.Split;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 /** A JSON object from a client. Each getter checks its field, and names it if it is wrong. */
 public final class Fields {
 
-    private final JsonNode object;
-    private final String prefix;
+    private static final JsonValue EMPTY = JsonValue.parse(new byte[] {'{', '}'});
+    private static final int NOT_LISTED = -1;
 
-    private Fields(JsonNode object, String prefix, Set<String> known) {
+    private final JsonValue object;
+
+    // Where it is in the body, which only an error needs spelled out.
+    private final @Nullable Fields parent;
+    private final String ownName;
+    private final int index;
+
+    private Fields(JsonValue object, @Nullable Fields parent, String ownName, int index, Set<String> known) {
         this.object = object;
-        this.prefix = prefix;
-        if (!object.isObject()) {
-            throw Problem.invalid(
-                    prefix.isEmpty() ? "the body" : prefix.substring(0, prefix.length() - 1), "must be a JSON object");
+        this.parent = parent;
+        this.ownName = ownName;
+        this.index = index;
+        if (!object.is(Kind.OBJECT)) {
+            throw Problem.invalid(place(), "must be a JSON object");
         }
-        for (String name : object.propertyNames()) {
-            if (!known.contains(name)) {
-                throw Problem.unknown(prefix + name, "field");
+        for (JsonValue field = object.first(); field != null; field = field.next()) {
+            if (!known.contains(field.name())) {
+                throw Problem.unknown(nameOf(field.name()), "field");
             }
         }
     }
 
     public static Fields parse(byte[] body, Set<String> known) {
-        JsonNode tree;
+        JsonValue value;
         try {
-            tree = Json.MAPPER.readTree(body);
-        } catch (JacksonException | NumberFormatException malformed) {
-            // The parser's own message would quote the body.
-            String where = malformed instanceof JacksonException json && json.getLocation() != null
-                    ? " at " + json.getLocation().offsetDescription()
-                    : "";
-            throw new Problem(400, "malformed_json", "the body is not valid JSON, or repeats a field" + where);
+            value = JsonValue.parse(body);
+        } catch (MalformedJsonException where) {
+            throw new Problem(
+                    400, "malformed_json", "the body is not valid JSON, or repeats a field at " + where.getMessage());
         }
-        if (tree.isMissingNode()) {
+        if (value.is(Kind.MISSING)) {
             throw new Problem(400, "malformed_json", "the body is empty");
         }
-        return new Fields(tree, "", known);
+        return new Fields(value, null, "", NOT_LISTED, known);
     }
 
     /** No body counts as an empty object. */
     public static Fields parseIfAny(Exchange exchange, Set<String> known) {
         return exchange.request().body().length == 0
-                ? new Fields(Json.MAPPER.createObjectNode(), "", known)
+                ? new Fields(EMPTY, null, "", NOT_LISTED, known)
                 : exchange.body(known);
     }
 
     public boolean has(String name) {
-        return object.has(name);
+        return !object.field(name).is(Kind.MISSING);
     }
 
     public boolean isEmptyList(String name) {
-        return object.path(name).isArray() && object.path(name).isEmpty();
+        return object.field(name).is(Kind.ARRAY) && object.field(name).first() == null;
     }
 
     public String text(String name) {
-        JsonNode value = object.path(name);
-        if (!value.isString()) {
-            throw invalid(name, value.isMissingNode() ? "is missing" : "must be a string");
+        JsonValue value = object.field(name);
+        if (!value.is(Kind.STRING)) {
+            throw invalid(name, value.is(Kind.MISSING) ? "is missing" : "must be a string");
         }
-        return value.stringValue();
+        return value.text();
     }
 
     /** False if it is left out. */
     public boolean flag(String name) {
-        JsonNode value = object.path(name);
-        if (!value.isBoolean() && !value.isMissingNode()) {
+        JsonValue value = object.field(name);
+        if (!value.is(Kind.TRUE) && !value.is(Kind.FALSE) && !value.is(Kind.MISSING)) {
             throw invalid(name, "must be true or false");
         }
-        return value.asBoolean(false);
+        return value.is(Kind.TRUE);
     }
 
     public String id(String name) {
         String text = text(name);
-        return Ids.isValid(text) ? text : Valid.id(prefix + name, text);
+        return Ids.isValid(text) ? text : Valid.id(nameOf(name), text);
     }
 
     public String currency(String name) {
@@ -98,62 +104,75 @@ public final class Fields {
     }
 
     public long whole(String name, long min, long max) {
-        JsonNode value = object.path(name);
-        if (value.isNumber()) {
-            try {
-                long number =
-                        value.isInt() ? value.intValue() : value.decimalValue().longValueExact();
-                if (number >= min && number <= max) {
-                    return number;
-                }
-            } catch (ArithmeticException _) {
-                // It has a fraction or is huge, which the message covers.
-            }
+        JsonValue value = object.field(name);
+        long number = value.whole(Math.decrementExact(min));
+        if (!value.is(Kind.NUMBER) || number < min || number > max) {
+            throw invalid(name, "must be a whole number from " + min + " to " + max);
         }
-        throw invalid(name, "must be a whole number from " + min + " to " + max);
+        return number;
     }
 
     public Fields object(String name, Set<String> known) {
-        return new Fields(object.path(name), prefix + name + '.', known);
+        return new Fields(object.field(name), this, name, NOT_LISTED, known);
     }
 
     public List<Fields> objects(String name, int max, Set<String> known) {
-        JsonNode array = object.path(name);
-        if (!array.isArray() || array.isEmpty() || array.size() > max) {
+        List<JsonValue> items = items(name);
+        if (items.isEmpty() || items.size() > max) {
             throw invalid(name, "must be a list of 1 to " + max + " objects");
         }
-        List<Fields> items = new ArrayList<>(array.size());
-        for (JsonNode item : array) {
-            items.add(new Fields(item, prefix + name + '[' + items.size() + "].", known));
+        List<Fields> objects = new ArrayList<>(items.size());
+        for (int i = 0; i < items.size(); i++) {
+            objects.add(new Fields(items.get(i), this, name, i, known));
         }
-        return items;
+        return objects;
     }
 
     public List<String> texts(String name) {
-        JsonNode array = object.path(name);
-        if (!array.isArray() || array.isEmpty() || !array.valueStream().allMatch(JsonNode::isString)) {
+        List<JsonValue> items = items(name);
+        if (items.isEmpty() || !areStrings(items)) {
             throw invalid(name, "must be a list of one or more strings");
         }
-        return array.valueStream().map(JsonNode::stringValue).toList();
+        return items.stream().map(JsonValue::text).toList();
+    }
+
+    /** None unless it is a list. */
+    private List<JsonValue> items(String name) {
+        JsonValue list = object.field(name);
+        return list.is(Kind.ARRAY) ? list.members() : List.of();
     }
 
     /** An object whose values are all strings. */
     public Map<String, String> textsByName(String name, int max) {
-        JsonNode pairs = object.path(name);
-        if (!pairs.isObject() || pairs.size() > max || !pairs.valueStream().allMatch(JsonNode::isString)) {
+        List<JsonValue> pairs = object.field(name).members();
+        if (!object.field(name).is(Kind.OBJECT) || pairs.size() > max || !areStrings(pairs)) {
             throw invalid(name, "must be an object of at most " + max + " strings");
         }
         Map<String, String> texts = new LinkedHashMap<>();
-        pairs.forEachEntry((key, value) -> texts.put(key, value.stringValue()));
+        for (JsonValue pair : pairs) {
+            texts.put(pair.name(), pair.text());
+        }
         return texts;
+    }
+
+    private static boolean areStrings(List<JsonValue> values) {
+        boolean all = true;
+        for (JsonValue value : values) {
+            all &= value.is(Kind.STRING);
+        }
+        return all;
     }
 
     /** With its place in the body, such as {@code legs[0].fee}. */
     public String nameOf(String name) {
-        return prefix + name;
+        return parent == null ? name : place() + '.' + name;
+    }
+
+    private String place() {
+        return parent == null ? "the body" : parent.nameOf(index == NOT_LISTED ? ownName : ownName + '[' + index + ']');
     }
 
     public Problem invalid(String name, String rule) {
-        return Problem.invalid(prefix + name, rule);
+        return Problem.invalid(nameOf(name), rule);
     }
 }

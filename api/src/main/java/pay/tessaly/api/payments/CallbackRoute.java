@@ -10,12 +10,12 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.json.MalformedJsonException;
 import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.OperationRef;
-import tools.jackson.core.JacksonException;
 
 /** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. */
 public record CallbackRoute(CallbackSecrets secrets) {
@@ -55,7 +55,7 @@ public record CallbackRoute(CallbackSecrets secrets) {
     private static <T> T parse(Supplier<T> reader) {
         try {
             return reader.get();
-        } catch (JacksonException _) {
+        } catch (MalformedJsonException _) {
             throw new Problem(400, "malformed_json", "the body is not valid JSON");
         } catch (MalformedException wrong) {
             throw Problem.invalid("operation", "is invalid: " + wrong.getMessage());

@@ -7,13 +7,11 @@ import java.util.Comparator;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /**
  * The fields of a gateway's operation that matter here.
@@ -59,12 +57,10 @@ public record GatewayOperation(
 
     /** The operation in a callback. */
     public static GatewayOperation ofCallback(byte[] body) {
-        try (JsonParser parser = Json.field(body, "operation", JsonToken.START_OBJECT)) {
-            return read(parser);
-        }
+        return read(HttpAnswers.field(body, "operation", JsonValue.Kind.OBJECT));
     }
 
-    static GatewayOperation read(JsonParser parser) {
+    static GatewayOperation read(JsonValue operation) {
         String id = "";
         String type = "";
         String reference = "";
@@ -76,21 +72,20 @@ public record GatewayOperation(
         String actionUrl = "";
         long passedAtMs = GatewayResult.Decided.UNTOLD;
         String reason = "";
-        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-            parser.nextToken();
-            switch (name) {
-                case "id" -> id = parser.getValueAsString("");
-                case "type" -> type = parser.getValueAsString("");
-                case "reference" -> reference = parser.getValueAsString("");
-                case "status" -> status = parser.getValueAsString("");
-                case "currency" -> currency = parser.getValueAsString("");
-                case "amount" -> amount = parser.getValueAsLong(-1);
-                case "parent" -> parent = parser.getValueAsString("");
-                case "decline_code" -> declineCode = declineCode(parser);
-                case "action_url" -> actionUrl = parser.getValueAsString("");
-                case "passed_at" -> passedAtMs = passedAtMs(parser);
-                case "metadata" -> reason = reason(parser);
-                default -> parser.skipChildren();
+        for (JsonValue field = operation.first(); field != null; field = field.next()) {
+            switch (field.name()) {
+                case "id" -> id = field.text();
+                case "type" -> type = field.text();
+                case "reference" -> reference = field.text();
+                case "status" -> status = field.text();
+                case "currency" -> currency = field.text();
+                case "amount" -> amount = field.whole(-1);
+                case "parent" -> parent = field.text();
+                case "decline_code" -> declineCode = declineCode(field.text());
+                case "action_url" -> actionUrl = field.text();
+                case "passed_at" -> passedAtMs = passedAtMs(field.text());
+                case "metadata" -> reason = reason(field);
+                default -> {}
             }
         }
         return new GatewayOperation(
@@ -124,24 +119,16 @@ public record GatewayOperation(
                 where);
     }
 
-    private static String reason(JsonParser metadata) {
+    private static String reason(JsonValue metadata) {
         String reason = "";
-        if (metadata.isExpectedStartObjectToken()) {
-            for (String name = metadata.nextName(); name != null; name = metadata.nextName()) {
-                metadata.nextToken();
-                reason = name.equals("reason") || name.equals("terms") ? metadata.getValueAsString("") : reason;
-                metadata.skipChildren();
-            }
-        } else {
-            metadata.skipChildren();
+        for (JsonValue label = metadata.first(); label != null; label = label.next()) {
+            reason = label.name().equals("reason") || label.name().equals("terms") ? label.text() : reason;
         }
         return reason;
     }
 
     /** The operation counts without it. */
-    private static long passedAtMs(JsonParser parser) {
-        String time = parser.getValueAsString("");
-        parser.skipChildren();
+    private static long passedAtMs(String time) {
         try {
             return Instant.parse(time).toEpochMilli();
         } catch (DateTimeException | ArithmeticException _) {
@@ -149,9 +136,7 @@ public record GatewayOperation(
         }
     }
 
-    private static String declineCode(JsonParser parser) {
-        String code = parser.getValueAsString("");
-        parser.skipChildren();
+    private static String declineCode(String code) {
         return DECLINE_CODE.matcher(code).matches() ? code : "";
     }
 
@@ -205,9 +190,10 @@ public record GatewayOperation(
     }
 
     private static long mix(long hash, String text) {
-        long mixed = HashCommon.mix(hash + text.length());
-        for (int i = 0; i < text.length(); i++) {
-            mixed = HashCommon.mix(mixed ^ text.charAt(i));
+        char[] characters = text.toCharArray();
+        long mixed = HashCommon.mix(hash + characters.length);
+        for (char next : characters) {
+            mixed = HashCommon.mix(mixed ^ next);
         }
         return mixed;
     }

@@ -1,13 +1,10 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.ArrayList;
 import java.util.List;
-import pay.tessaly.engine.json.Json;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.RetryAfter;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 
 /**
  * Reads the bodies of {@link HttpGateway}'s answers. A faulty proxy can hand over another call's, so an operation
@@ -19,20 +16,21 @@ final class HttpAnswers {
     private HttpAnswers() {}
 
     static GatewayOperation operation(byte[] body) {
-        try (JsonParser parser = Json.parser(body)) {
-            parser.nextToken();
-            return GatewayOperation.read(parser);
-        }
+        return GatewayOperation.read(JsonValue.parseLeniently(body));
     }
 
-    static List<GatewayOperation> operations(byte[] body, String field) {
-        try (JsonParser parser = Json.field(body, field, JsonToken.START_ARRAY)) {
-            List<GatewayOperation> found = new ArrayList<>();
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
-                found.add(GatewayOperation.read(parser));
-            }
-            return found;
+    static List<GatewayOperation> operations(byte[] body, String name) {
+        return field(body, name, JsonValue.Kind.ARRAY).members().stream()
+                .map(GatewayOperation::read)
+                .toList();
+    }
+
+    static JsonValue field(byte[] body, String name, JsonValue.Kind kind) {
+        JsonValue field = JsonValue.parseLeniently(body).field(name);
+        if (!field.is(kind)) {
+            throw new MalformedException(name + " is missing");
         }
+        return field;
     }
 
     static GatewayResult match(GatewayOperation operation, long fingerprint) {
@@ -74,8 +72,8 @@ final class HttpAnswers {
     /** Any other 500 is a proxy's, and nothing is stored under the key. */
     static boolean isGatewaysOwnError(byte[] body) {
         try {
-            return Json.MAPPER.readTree(body).path("code").asString("").equals("internal_error");
-        } catch (JacksonException _) {
+            return JsonValue.parse(body).field("code").text().equals("internal_error");
+        } catch (MalformedException _) {
             return false;
         }
     }

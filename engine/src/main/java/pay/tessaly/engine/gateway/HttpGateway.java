@@ -13,13 +13,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 
 /** Speaks the gateway protocol, to the simulator or to an adapter. */
@@ -185,7 +185,7 @@ public final class HttpGateway implements Gateway {
         if (!HttpAnswers.operation(authorization).id().equals(call.subject())) {
             return GatewayResult.Nothing.MISMATCH;
         }
-        if (!Json.MAPPER.readTree(authorization).path("captures").isArray()) {
+        if (!JsonValue.parse(authorization).field("captures").is(JsonValue.Kind.ARRAY)) {
             // It may mean that there are none, or that the adapter never lists any.
             if (listsCaptures) {
                 LOG.warn(
@@ -234,7 +234,7 @@ public final class HttpGateway implements Gateway {
         exchange(
                 call.ref(),
                 new Request("POST", CLOSE_PATH, headers, asked),
-                body -> Json.MAPPER.readTree(body).path("closed").asString("").equals(key)
+                body -> JsonValue.parse(body).field("closed").text().equals(key)
                         ? pickAll(call, body, succeeded)
                         : GatewayResult.Nothing.MISMATCH,
                 found -> then.accept(found, succeeded));
@@ -332,7 +332,7 @@ public final class HttpGateway implements Gateway {
         } catch (GatewayOperation.IdTooLong tooLong) {
             complain(kind, purpose, "a body that can't be used, since " + tooLong.getMessage());
             return GatewayResult.Nothing.ID_TOO_LONG;
-        } catch (JacksonException | MalformedException _) {
+        } catch (MalformedException _) {
             return complain(kind, purpose, "a body that isn't an operation" + CHECK_ADDRESS);
         }
     }

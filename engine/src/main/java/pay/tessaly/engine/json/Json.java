@@ -1,16 +1,14 @@
 package pay.tessaly.engine.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.MalformedException;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
@@ -32,12 +30,12 @@ public final class Json {
     private static final DateTimeFormatter RFC_3339 =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
-    private static final int MINUTE_MS = 60_000;
+    private static final int DAY_MS = 86_400_000;
 
-    /** Nearly every time that is shown is in the last two minutes. Threads may race here, since the values are immutable. */
-    private static final @Nullable Minute[] MINUTES = new Minute[2];
+    /** Nearly every time that is shown is within a month of today. Threads may race here, since the values are immutable. */
+    private static final @Nullable Day[] DAYS = new Day[64];
 
-    private record Minute(long number, String prefix) {}
+    private record Day(long number, String midnight) {}
 
     private Json() {}
 
@@ -65,37 +63,30 @@ public final class Json {
     }
 
     public static String time(long epochMs) {
-        long number = Math.floorDiv(epochMs, MINUTE_MS);
-        int slot = (int) (number & 1);
-        Minute minute = MINUTES[slot];
-        if (minute == null || minute.number != number) {
-            String whole = RFC_3339.format(Instant.ofEpochMilli(number * MINUTE_MS));
-            minute = new Minute(number, whole.substring(0, whole.length() - "00.000Z".length()));
-            MINUTES[slot] = minute;
+        long number = Math.floorDiv(epochMs, DAY_MS);
+        int slot = (int) (number & (DAYS.length - 1));
+        Day day = DAYS[slot];
+        if (day == null || day.number != number) {
+            day = new Day(number, RFC_3339.format(Instant.ofEpochSecond(number * (DAY_MS / 1000))));
+            DAYS[slot] = day;
         }
-        int ms = Math.floorMod(epochMs, MINUTE_MS);
-        return minute.prefix + ms / 10_000 + ms / 1000 % 10 + '.' + ms / 100 % 10 + ms / 10 % 10 + ms % 10 + 'Z';
+        byte[] text = day.midnight.getBytes(ISO_8859_1);
+        int ms = Math.floorMod(epochMs, DAY_MS);
+        int at = text.length - "00:00:00.000Z".length();
+        putTwoDigits(text, at, ms / 3_600_000);
+        putTwoDigits(text, at + 3, ms / 60_000 % 60);
+        putTwoDigits(text, at + 6, ms / 1000 % 60);
+        putTwoDigits(text, at + 9, ms / 10 % 100);
+        text[at + 11] = (byte) ('0' + ms % 10);
+        return new String(text, ISO_8859_1);
+    }
+
+    private static void putTwoDigits(byte[] text, int at, int value) {
+        text[at] = (byte) ('0' + value / 10);
+        text[at + 1] = (byte) ('0' + value % 10);
     }
 
     public static String name(Enum<?> constant) {
         return constant.name().toLowerCase(Locale.ROOT);
-    }
-
-    /** For tokens alone. The mapper's own would also make a context for binding them. */
-    public static JsonParser parser(byte[] bytes) {
-        return MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), bytes);
-    }
-
-    /** A parser at the start of one field's value. */
-    public static JsonParser field(byte[] object, String name, JsonToken start) {
-        JsonParser parser = parser(object);
-        parser.nextToken();
-        for (String found = parser.nextName(); found != null; found = parser.nextName()) {
-            if (parser.nextToken() == start && found.equals(name)) {
-                return parser;
-            }
-            parser.skipChildren();
-        }
-        throw new MalformedException(name + " is missing");
     }
 }
