@@ -127,11 +127,9 @@ class DamagedDataIT {
         flipBit(node.data().resolve("shards/1/checkpoint"), -1);
         flipBit(node.data().resolve("shards/2/history"), 30);
         try (Stream<Path> files = Files.list(node.data().resolve("shards/3/index"))) {
-            flipBit(
-                    files.filter(file -> file.toString().contains("MANIFEST"))
-                            .findFirst()
-                            .orElseThrow(),
-                    10);
+            for (Path run : files.toList()) {
+                flipBit(run, 10);
+            }
         }
         flipBit(node.data().resolve("log/1"), 5);
         node.process().start();

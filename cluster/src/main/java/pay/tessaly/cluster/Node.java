@@ -116,7 +116,12 @@ public final class Node {
                 new Membership(reactors.getFirst(), config, host, clock, slowness, departure::hasBegun, this::place);
         readiness = new Readiness(self, view, departure, host.loops().getFirst());
         scatterGather = new ScatterGather(reactors.getFirst(), self.name());
-        storage = new Storage(host.withLogWriter(slowness.logWriter()), config.logSegmentBytes(), self.name(), view);
+        storage = new Storage(
+                host.withLogWriter(slowness.logWriter()),
+                config.logSegmentBytes(),
+                config.keyHashBits(),
+                self.name(),
+                view);
         Loop first = reactors.getFirst().loop();
         MessageBatcher unchecked =
                 new MessageBatcher(first, view, (address, packet) -> network.send(0, address, packet));

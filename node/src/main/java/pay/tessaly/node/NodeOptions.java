@@ -151,6 +151,7 @@ final class NodeOptions {
                         seeds,
                         new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
                         NodeConfig.LOG_SEGMENT_BYTES,
+                        NodeConfig.KEY_HASH_BITS,
                         GatewaySettings.of(
                                 gatewayUrls,
                                 declared.keyTtlMs(),

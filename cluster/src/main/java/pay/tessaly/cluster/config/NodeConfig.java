@@ -5,6 +5,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ClusterSettings;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.replica.LossConsent;
+import pay.tessaly.cluster.store.Storage;
 
 /**
  * How one node is set up.
@@ -12,13 +13,16 @@ import pay.tessaly.cluster.replica.LossConsent;
  * @param seeds the addresses of a few members
  * @param newestLevel the build's own, unless a simulated node plays an older one
  * @param logSegmentBytes a shard is checkpointed about every ten segments
+ * @param keyHashBits how many bits of a key's hash an index keeps. Only the simulation keeps fewer than all, to make keys collide
  */
 public record NodeConfig(
         Member self,
         List<String> seeds,
         LossConsent lossConsent,
         int logSegmentBytes,
+        int keyHashBits,
         ClusterSettings clusterSettings,
         FeatureLevel newestLevel) {
     public static final int LOG_SEGMENT_BYTES = 16 << 20;
+    public static final int KEY_HASH_BITS = Storage.KEY_HASH_BITS;
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.host;
 
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,6 @@ public interface Disk {
     /** Deletes a file or folder, if it is there. */
     void delete(String name);
 
-    Index openIndex(String folder);
-
     /** May be a second old. */
     long freeBytes();
 
@@ -43,26 +42,14 @@ public interface Disk {
         /** Returns fewer bytes at the end of the file. */
         byte[] read(long position, int length);
 
+        /** A stretch that is never written again, as memory that the page cache backs. It may be used until the file is closed. */
+        MemorySegment map(long position, long length);
+
         void write(long position, byte[] bytes, int length);
 
         void truncate(long size);
 
         void sync();
-
-        void close();
-    }
-
-    /** A map from keys to positions in a history. A crash may undo the latest calls of {@link #add}, each as a whole. */
-    interface Index {
-        long MISSING = -1;
-
-        /** @throws CorruptException if the index is damaged */
-        long find(String key);
-
-        void add(KeyPositions positions, long coveredUpTo);
-
-        /** The last value given to {@link #add}, or 0. */
-        long coveredUpTo();
 
         void close();
     }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -153,12 +155,6 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public Index openIndex(String folder) {
-        whenRoom(() -> Files.createDirectories(root.resolve(folder), OwnerOnly.FOLDER));
-        return new RocksIndex(root.resolve(folder));
-    }
-
-    @Override
     public void timeSyncs(LongConsumer observer) {
         syncObserver = observer;
     }
@@ -172,7 +168,7 @@ public final class FileDisk implements Disk {
         return freeBytes;
     }
 
-    static void waitForRoom() {
+    private static void waitForRoom() {
         LOG.warn("the disk is full; waiting for room");
         LockSupport.parkNanos(SECOND_NS);
     }
@@ -223,6 +219,7 @@ public final class FileDisk implements Disk {
     private final class OpenFile implements File {
         private final Path path;
         private final FileChannel channel;
+        private @Nullable Arena mappings;
 
         OpenFile(Path path, FileChannel channel) {
             this.path = path;
@@ -247,6 +244,14 @@ public final class FileDisk implements Disk {
                 fillBySector(buffer, position);
             }
             return buffer.position() < length ? Arrays.copyOf(buffer.array(), buffer.position()) : buffer.array();
+        }
+
+        @Override
+        @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
+        public MemorySegment map(long position, long length) {
+            Arena arena = mappings == null ? Arena.ofShared() : mappings;
+            mappings = arena;
+            return io(() -> channel.map(FileChannel.MapMode.READ_ONLY, position, length, arena));
         }
 
         private void fill(ByteBuffer buffer, long start) throws IOException {
@@ -298,6 +303,9 @@ public final class FileDisk implements Disk {
 
         @Override
         public void close() {
+            if (mappings != null) {
+                mappings.close();
+            }
             io(() -> {
                 channel.close();
                 return channel;

@@ -16,7 +16,6 @@ public enum Format {
     LOG,
     /** The shard's state inside it has a level of its own. */
     CHECKPOINT,
-    /** Also covers the index, which is made from it. */
     HISTORY,
     BACKUP,
     RUN,
@@ -24,7 +23,8 @@ public enum Format {
     COPY_ID,
     LAST_TIME,
     /** How far a restore from an archive has come with a shard. */
-    RESTORE;
+    RESTORE,
+    INDEX;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

@@ -8,8 +8,6 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.cluster.host.Disk;
-import pay.tessaly.cluster.host.KeyPositions;
 
 /** A shard's history as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
 final class History implements ShardHistory {
@@ -29,13 +27,13 @@ final class History implements ShardHistory {
     /** Oldest first. The last is the one being filled. */
     private final ArrayDeque<Block> unwritten = new ArrayDeque<>();
 
-    /**
-     * The keys since the last checkpoint, and those of the stretch before. The index may not have the latter yet, and
-     * they are still asked for often.
-     */
-    private RecentKeys recent = new RecentKeys(this::read);
+    private final KeyHash.Records candidates = this::readIfOf;
 
-    private RecentKeys earlier = new RecentKeys(this::read);
+    /** The keys since the last checkpoint. */
+    private RecentKeys recent;
+
+    /** Those of the stretch before, until the index has them. */
+    private volatile @Nullable RecentKeys unindexed;
 
     private long recentFrom;
     private int uncountedKeys;
@@ -43,6 +41,7 @@ final class History implements ShardHistory {
     History(HistoryFile stored, Jobs jobs, long end) {
         this.stored = stored;
         this.jobs = jobs;
+        recent = new RecentKeys(stored.index().hashing(), 0, candidates);
         recentFrom = end;
         unwritten.add(new Block(end, new Encoder()));
     }
@@ -64,18 +63,25 @@ final class History implements ShardHistory {
 
     @Override
     public @Nullable Item find(String key) {
-        Item item = recent.find(key);
-        if (item == null) {
-            item = earlier.find(key);
+        long hash = stored.index().hashing().of(key);
+        Item item = recent.find(key, hash);
+        RecentKeys earlier = unindexed;
+        if (item == null && earlier != null) {
+            item = earlier.find(key, hash);
         }
-        long position = item == null ? stored.index().find(key) : Disk.Index.MISSING;
-        if (position != Disk.Index.MISSING) {
-            item = read(position);
-            if (!item.key().equals(key)) {
-                throw stored.corrupt(position);
-            }
+        return item != null ? item : stored.index().find(key, hash, candidates);
+    }
+
+    /** Another key's record is passed over only if it does have this hash. Otherwise it is intact, but in the wrong place. */
+    private @Nullable Item readIfOf(String key, long hash, long position) {
+        Item item = read(position);
+        if (item.key().equals(key)) {
+            return item;
         }
-        return item;
+        if (stored.index().hashing().of(item.key()) != hash) {
+            throw stored.corrupt(position);
+        }
+        return null;
     }
 
     @Override
@@ -173,10 +179,13 @@ final class History implements ShardHistory {
     Runnable startIndexing() {
         long from = recentFrom;
         long end = end();
-        earlier = recent;
+        RecentKeys keys = recent;
+        unindexed = keys;
         recent = recent.successor();
-        KeyPositions keys = earlier.takeAdded();
         recentFrom = end;
-        return () -> stored.index(from, keys, end);
+        return () -> {
+            stored.index(from, keys.entries(), end);
+            unindexed = null;
+        };
     }
 }

@@ -1,9 +1,6 @@
 package pay.tessaly.cluster.store;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,7 +9,6 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
-import pay.tessaly.cluster.host.KeyPositions;
 
 /**
  * The file of a shard's history, and its index. Every replica has the same records at the same positions, so writing a
@@ -23,28 +19,33 @@ final class HistoryFile {
     static final int MAX_RECORD_BYTES = 64 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
-    private static final int INDEX_STEP_BYTES = 8 << 20;
+    private static final int INDEX_STEP_BYTES = 1 << 20;
 
-    /** In the index, with the history's id for its position. No record's key starts with a control character. */
-    private static final String OWNER_KEY = "\0history";
+    /** An index that is built from the history gets a run for about so many keys. */
+    private static final int KEYS_PER_RUN = 1 << 18;
 
     private final Disk disk;
     private final String name;
     private final String indexName;
     private final DamageCounts counts;
     private final Disk.File file;
+    private final KeyIndex index;
     private volatile HistoryChecksums checksums;
-    private volatile Disk.@Nullable Index index;
 
     /** Whether the index was deleted for damage, and has yet to catch up. */
     private boolean rebuildsIndex;
 
     HistoryFile(Disk disk, String folder, HistoryChecksums checksums, DamageCounts counts) {
+        this(disk, folder, checksums, counts, Storage.KEY_HASH_BITS);
+    }
+
+    HistoryFile(Disk disk, String folder, HistoryChecksums checksums, DamageCounts counts, int keyHashBits) {
         this.disk = disk;
         this.checksums = checksums;
         this.counts = counts;
         name = folder + "/history";
         indexName = folder + "/index";
+        index = new KeyIndex(disk, indexName, new KeyHash(checksums.historyId(), keyHashBits));
         file = disk.open(name);
         byte[] start = file.read(0, MAX_RECORD_BYTES);
         if (!Format.HISTORY.readHeader(new Decoder(start), name)) {
@@ -167,23 +168,14 @@ final class HistoryFile {
     }
 
     private void openIndex(long end) {
-        if (index == null) {
-            index = disk.openIndex(indexName);
-        }
-        long owner = index().find(OWNER_KEY);
-        if (owner != Disk.Index.MISSING && owner != checksums.historyId()) {
-            throw CorruptException.inIndex("the index of " + name + " is another history's");
-        }
-        if (owner == Disk.Index.MISSING) {
-            index().add(KeyPositions.of(Map.of(OWNER_KEY, checksums.historyId())), index().coveredUpTo());
-        }
+        index.open();
         indexUpTo(end);
     }
 
     /** Only while nothing reads it. */
     void dropIndex(@Nullable String why) {
         LOG.warn("{}; it is rebuilt from the history", why);
-        closeIndex();
+        index.close();
         disk.delete(indexName);
         if (!rebuildsIndex) {
             rebuildsIndex = true;
@@ -191,38 +183,49 @@ final class HistoryFile {
         }
     }
 
-    Disk.Index index() {
-        return requireNonNull(index);
+    KeyIndex index() {
+        return index;
     }
 
     /** Must never run ahead of the durable checkpoint, or a replay would find records from its own future. */
     void indexUpTo(long end) {
-        long position = Math.max(START, index().coveredUpTo());
-        if (position > end) {
+        if (index.coveredUpTo() > end) {
             throw CorruptException.inIndex("the index of " + name + " is newer than its checkpoint");
         }
-        while (position < end) {
-            KeyPositions positions = new KeyPositions();
-            Decoder in = new Decoder(read(position, (int) Math.min(end - position, INDEX_STEP_BYTES)));
-            long from = position;
-            for (ShardHistory.Item item = next(in, position); item != null; item = next(in, position)) {
-                if (!item.key().isEmpty()) {
-                    positions.add(item.key(), position);
-                }
-                position = item.next();
+        while (index.coveredUpTo() < end) {
+            IndexEntries entries = new IndexEntries(0);
+            long position = index.coveredUpTo();
+            while (position < end && entries.size() < KEYS_PER_RUN) {
+                position = collectKeys(position, end, entries);
             }
-            if (position == from) {
-                requireInsideRecord(position, end);
-                throw misled(position);
+            index.add(entries, position);
+            if (position < end) {
+                index.mergeAll();
             }
-            index().add(positions, position);
         }
     }
 
+    /** Returns how far it has read. */
+    private long collectKeys(long from, long end, IndexEntries entries) {
+        Decoder in = new Decoder(read(from, (int) Math.min(end - from, INDEX_STEP_BYTES)));
+        long position = from;
+        for (ShardHistory.Item item = next(in, position); item != null; item = next(in, position)) {
+            if (!item.key().isEmpty()) {
+                entries.add(index.hashing().of(item.key()), index.hashing().place(item.key(), position));
+            }
+            position = item.next();
+        }
+        if (position == from) {
+            requireInsideRecord(position, end);
+            throw misled(position);
+        }
+        return position;
+    }
+
     /** Like {@link #indexUpTo}, but it needn't read the records after {@code from} again, since these are their keys. */
-    void index(long from, KeyPositions keys, long end) {
+    void index(long from, IndexEntries keys, long end) {
         indexUpTo(from);
-        index().add(keys, end);
+        index.add(keys, end);
     }
 
     /** The record that {@code in} is at, or null if it is cut short or damaged. */
@@ -246,13 +249,6 @@ final class HistoryFile {
 
     void close() {
         file.close();
-        closeIndex();
-    }
-
-    private void closeIndex() {
-        if (index != null) {
-            index.close();
-        }
-        index = null;
+        index.close();
     }
 }

@@ -53,6 +53,7 @@ public final class OfflineHistory implements AutoCloseable {
     public void index() {
         requireNonNull(history).flush();
         history.startIndexing().run();
+        file.index().mergeAll();
     }
 
     @Override

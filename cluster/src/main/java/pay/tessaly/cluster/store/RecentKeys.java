@@ -1,60 +1,94 @@
 package pay.tessaly.cluster.store;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.function.LongFunction;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.HashRange;
-import pay.tessaly.base.ShardHistory;
-import pay.tessaly.cluster.host.KeyPositions;
+import pay.tessaly.base.ShardHistory.Item;
 
 /**
- * Where the keys of one stretch of a history are. They are found by their hashes, which gives the garbage collector
- * nothing to trace. A hit is checked against the record, and a key whose hash is taken uses the next.
+ * The keys of one stretch of a history, until the index has them. It is a table with open addressing, in which keys may share a
+ * hash. A hash and its place lie side by side, so a look-up costs one cache miss and the collector has nothing to trace.
  */
 final class RecentKeys {
-    private final Long2LongOpenHashMap positions;
-    private final LongFunction<ShardHistory.Item> records;
+    private static final int LEAST_SLOTS = 16;
 
-    private KeyPositions added;
+    private final KeyHash hashing;
+    private final KeyHash.Records records;
+    private long[] slots;
+    private int size;
 
-    RecentKeys(LongFunction<ShardHistory.Item> records) {
-        this(0, new KeyPositions(), records);
-    }
-
-    private RecentKeys(int expected, KeyPositions added, LongFunction<ShardHistory.Item> records) {
-        positions = new Long2LongOpenHashMap(expected);
-        this.added = added;
+    RecentKeys(KeyHash hashing, int expected, KeyHash.Records records) {
+        this.hashing = hashing;
         this.records = records;
+        slots = new long[2 * HashCommon.nextPowerOfTwo(Math.max(LEAST_SLOTS, expected + expected / 2))];
     }
 
     /** An empty one with room for as many keys. */
     RecentKeys successor() {
-        return new RecentKeys(positions.size(), added.successor(), records);
+        return new RecentKeys(hashing, size, records);
     }
 
     void put(String key, long position) {
-        long hash = HashRange.hash(key);
-        while (positions.containsKey(hash)
-                && !records.apply(positions.get(hash)).key().equals(key)) {
-            hash++;
+        long hash = hashing.of(key);
+        int at = home(hash);
+        while (isTaken(at) && recordAt(at, key, hash) == null) {
+            at = after(at);
         }
-        positions.put(hash, position);
-        added.add(key, position);
+        size += isTaken(at) ? 0 : 1;
+        slots[at] = hash;
+        slots[at + 1] = hashing.place(key, position);
+        if (3 * size > slots.length) {
+            grow();
+        }
     }
 
-    ShardHistory.@Nullable Item find(String key) {
-        for (long hash = HashRange.hash(key); positions.containsKey(hash); hash++) {
-            ShardHistory.Item item = records.apply(positions.get(hash));
-            if (item.key().equals(key)) {
-                return item;
+    @Nullable
+    Item find(String key, long hash) {
+        Item item = null;
+        for (int at = home(hash); item == null && isTaken(at); at = after(at)) {
+            item = recordAt(at, key, hash);
+        }
+        return item;
+    }
+
+    private @Nullable Item recordAt(int at, String key, long hash) {
+        return slots[at] == hash ? hashing.recordOf(key, hash, slots[at + 1], records) : null;
+    }
+
+    private boolean isTaken(int at) {
+        return slots[at + 1] != 0;
+    }
+
+    private int home(long hash) {
+        return ((int) hash << 1) & (slots.length - 1);
+    }
+
+    private int after(int at) {
+        return (at + 2) & (slots.length - 1);
+    }
+
+    private void grow() {
+        long[] old = slots;
+        slots = new long[2 * old.length];
+        for (int from = 0; from < old.length; from += 2) {
+            if (old[from + 1] != 0) {
+                int at = home(old[from]);
+                while (isTaken(at)) {
+                    at = after(at);
+                }
+                slots[at] = old[from];
+                slots[at + 1] = old[from + 1];
             }
         }
-        return null;
     }
 
-    KeyPositions takeAdded() {
-        KeyPositions taken = added;
-        added = new KeyPositions();
-        return taken;
+    /** For any thread, once nothing more is put. */
+    IndexEntries entries() {
+        IndexEntries entries = new IndexEntries(size);
+        for (int at = 0; at < slots.length; at += 2) {
+            if (isTaken(at)) {
+                entries.add(slots[at], slots[at + 1]);
+            }
+        }
+        return entries;
     }
 }

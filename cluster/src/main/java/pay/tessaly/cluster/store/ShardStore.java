@@ -56,6 +56,8 @@ public final class ShardStore {
     private int imageBytes;
     private volatile int copyId;
     private boolean saving;
+    private boolean merging;
+    private boolean mayMerge;
     private boolean halted;
     private boolean wantsCheckpoint;
 
@@ -125,7 +127,7 @@ public final class ShardStore {
 
     private void open(Owner owner, HistoryChecksums.Plain plain) {
         HistoryChecksums checksums = new HistoryChecksums(owner.historyId(shard), plain);
-        stored = new HistoryFile(storage.disk(), Storage.folderOf(shard), checksums, storage.damage());
+        stored = storage.openHistory(shard, checksums);
     }
 
     private void prepare(Checkpoint start, Consumer<byte[]> then) {
@@ -215,6 +217,19 @@ public final class ShardStore {
             current.flush();
             save(snapshot, current.startIndexing(), () -> {});
         }
+        if (mayMerge && !merging) {
+            mergeIndex();
+        }
+    }
+
+    /** One step a tick, so that the history's writes don't wait behind a long merge, and payments keep the CPU. */
+    private void mergeIndex() {
+        merging = true;
+        mayMerge = false;
+        jobs.get(() -> file().index().mergeSome(), hasMerged -> {
+            merging = false;
+            mayMerge |= hasMerged;
+        });
     }
 
     /** Whether it stays unloaded until the node starts again. */
@@ -261,6 +276,7 @@ public final class ShardStore {
 
     private void saved(long position, long historyEnd) {
         saving = false;
+        mayMerge = true;
         walPosition = position;
         checkpointedEnd = historyEnd;
         keysAtCheckpoint = storage.keys().get();

@@ -17,15 +17,19 @@ import pay.tessaly.cluster.route.View;
 
 /** Opens a node's data at start, and hands each shard its part. */
 public final class Storage {
+    /** See {@link KeyHash}. */
+    public static final int KEY_HASH_BITS = 80;
+
     /** Files that couldn't be used go here, for an operator to look at. Nothing reads or deletes them. */
     static final String SET_ASIDE = "set-aside";
 
     private static final String SHARDS = "shards";
 
     /** Below this, new work is refused, so that open work has room to finish. */
-    private static final long RESERVE_BYTES = 512L << 20;
+    static final long RESERVE_BYTES = 512L << 20;
 
     private final Host host;
+    private final int keyHashBits;
     private final String node;
     private final View view;
     private final long foundClusterId;
@@ -44,7 +48,8 @@ public final class Storage {
     private volatile boolean summarizing;
 
     /** @throws IllegalArgumentException if the folder holds another cluster's shards. Nothing has been changed then */
-    public Storage(Host host, int segmentBytes, String node, View view) {
+    public Storage(Host host, int segmentBytes, int keyHashBits, String node, View view) {
+        this.keyHashBits = keyHashBits;
         this.host = host;
         this.node = node;
         this.view = view;
@@ -183,6 +188,10 @@ public final class Storage {
 
     Disk disk() {
         return host.disk();
+    }
+
+    HistoryFile openHistory(int shard, HistoryChecksums checksums) {
+        return new HistoryFile(disk(), folderOf(shard), checksums, damage, keyHashBits);
     }
 
     Wal wal() {

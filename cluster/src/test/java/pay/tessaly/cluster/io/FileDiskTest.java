@@ -43,13 +43,4 @@ class FileDiskTest {
                             .endsWith("------"));
         }
     }
-
-    @Test
-    void theIndexsLibraryLeavesNoFileForAKilledProcessToLeak(@TempDir Path data) throws IOException {
-        new FileDisk(data).openIndex("index").close();
-        assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
-                .filteredOn(mapping -> mapping.contains("librocksdbjni"))
-                .isNotEmpty()
-                .allMatch(mapping -> mapping.endsWith("(deleted)"));
-    }
 }

@@ -3,19 +3,15 @@ package pay.tessaly.cluster.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
@@ -75,29 +71,6 @@ class HistoryTest {
                 .isInstanceOfSatisfying(
                         CorruptException.class,
                         damage -> assertThat(damage.position()).isEqualTo(positions.get(record)));
-    }
-
-    /** A crash while an index is being deleted leaves any of its files. */
-    @ParameterizedTest
-    @ValueSource(strings = {"CURRENT", "MANIFEST", "OPTIONS", "IDENTITY"})
-    void anIndexThatLacksAFileStartsAgain(String lacking) throws IOException {
-        write(SALTED);
-        long end = disk.read("shard/history").length;
-        stored.indexUpTo(end);
-        stored.close();
-        try (Stream<Path> files = Files.list(folder.resolve("shard/index"))) {
-            Files.delete(files.filter(file -> file.getFileName().toString().contains(lacking))
-                    .findAny()
-                    .orElseThrow());
-        }
-
-        stored = new HistoryFile(
-                disk, "shard", new HistoryChecksums(Logs.OWNER.historyId(1), SALTED), new DamageCounts());
-        stored.prepare(end);
-
-        for (int number = 0; number < positions.size(); number++) {
-            assertThat(stored.index().find("key" + number)).isEqualTo(positions.get(number));
-        }
     }
 
     @ParameterizedTest

@@ -31,6 +31,13 @@ public final class StorageSuites {
         return Stream.of(
                 new Suites.Listed(
                         new Suite(
+                                        "ids",
+                                        time -> Shape.small(time).withLogSegmentBytes((int) time.between(200, 2000)),
+                                        world -> Suites.payments(world, 150, new Faults(world, KEEPING_DATA)))
+                                .variant("colliding-", World::makeKeysCollide),
+                        20),
+                new Suites.Listed(
+                        new Suite(
                                 "damaged-histories",
                                 time -> threeNodes(time).withLogSegmentBytes((int) time.between(200, 2000)),
                                 StorageSuites::damagedHistories),

@@ -186,7 +186,13 @@ public final class Machine {
     private ServerConfig config(LossConsent consent) {
         return new ServerConfig(
                 new NodeConfig(
-                        member, world.seeds(), consent, world.shape().logSegmentBytes(), clusterSettings(), build),
+                        member,
+                        world.seeds(),
+                        consent,
+                        world.shape().logSegmentBytes(),
+                        world.keyHashBits(),
+                        clusterSettings(),
+                        build),
                 Client.ADMIN_KEY,
                 new GatewayFlags(
                         IntStream.range(0, world.gateways().size())

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -12,7 +13,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Disk;
 
@@ -29,7 +29,6 @@ public final class MemoryDisk implements Disk {
     private final Timeline time;
     private long syncUs;
     private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
-    private final NavigableMap<String, MemoryIndex> indexes = new TreeMap<>();
     private @Nullable NodeProcess user;
     private @Nullable LongUnaryOperator syncCostUs;
     private int stepsToPowerCut;
@@ -50,7 +49,6 @@ public final class MemoryDisk implements Disk {
 
     void mount(NodeProcess process) {
         user = process;
-        indexes.replaceAll((_, index) -> index.remains(time));
     }
 
     void losePower() {
@@ -70,15 +68,14 @@ public final class MemoryDisk implements Disk {
         nearlyFull = full;
     }
 
-    /** Damages one file or index, and returns its name. The few large files are as likely as the many log segments. */
+    /** Damages one file, and returns its name. The few large files are as likely as the many log segments. */
     public String flipBit() {
-        String ending = time.any(List.of("", "history", "checkpoint", "index"));
-        List<String> names = Stream.concat(files.keySet().stream(), indexes.keySet().stream())
-                .filter(name -> name.endsWith(ending))
+        String kind = time.any(List.of("", "history", "checkpoint", "index"));
+        List<String> names = files.keySet().stream()
+                .filter(name -> name.endsWith(kind) || name.contains(kind + '/'))
                 .toList();
         String name = names.isEmpty() ? "nothing" : time.any(names);
         Optional.ofNullable(files.get(name)).ifPresent(file -> file.flipBit(time));
-        Optional.ofNullable(indexes.get(name)).ifPresent(MemoryIndex::damage);
         return name;
     }
 
@@ -90,8 +87,7 @@ public final class MemoryDisk implements Disk {
 
     /** Whether a file that is in use still holds damage. */
     public boolean isDamaged() {
-        return files.keySet().stream().anyMatch(name -> !name.startsWith("set-aside/") && isDamaged(name))
-                || indexes.values().stream().anyMatch(MemoryIndex::isDamaged);
+        return files.keySet().stream().anyMatch(name -> !name.startsWith("set-aside/") && isDamaged(name));
     }
 
     public boolean isDamaged(String name) {
@@ -103,7 +99,6 @@ public final class MemoryDisk implements Disk {
     public MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk(time);
         files.forEach((name, file) -> copy.files.put(name, file.copy()));
-        indexes.forEach((name, index) -> copy.indexes.put(name, index.remains(time)));
         return copy;
     }
 
@@ -162,15 +157,11 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public List<String> list(String folder) {
-        return Stream.concat(inside(files, folder), inside(indexes, folder))
+        return files.subMap(folder + '/', folder + '0').keySet().stream()
                 .map(name -> name.substring(folder.length() + 1))
                 .map(name -> name.indexOf('/') < 0 ? name : name.substring(0, name.indexOf('/')))
                 .distinct()
                 .toList();
-    }
-
-    private static Stream<String> inside(NavigableMap<String, ?> entries, String folder) {
-        return entries.subMap(folder + '/', folder + '0').keySet().stream();
     }
 
     @Override
@@ -178,12 +169,6 @@ public final class MemoryDisk implements Disk {
         list(name).forEach(child -> delete(name + '/' + child));
         step();
         files.remove(name);
-        indexes.remove(name);
-    }
-
-    @Override
-    public Index openIndex(String folder) {
-        return indexes.computeIfAbsent(folder, _ -> new MemoryIndex()).opened();
     }
 
     @Override
@@ -211,6 +196,11 @@ public final class MemoryDisk implements Disk {
         public byte[] read(long position, int length) {
             Violation.unless(!closed, "a closed file is read, which would stop a real node");
             return file.read(position, length);
+        }
+
+        @Override
+        public MemorySegment map(long position, long length) {
+            return file.map(position, length);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -52,6 +53,11 @@ final class MemoryFile {
     byte[] read(long position, int length) {
         return Arrays.copyOfRange(
                 live.bytes, (int) Math.min(position, live.size), (int) Math.min(position + length, live.size));
+    }
+
+    /** Later damage shows in it. */
+    MemorySegment map(long position, long length) {
+        return MemorySegment.ofArray(live.bytes).asSlice(position, length);
     }
 
     void write(long position, byte[] bytes, int length) {

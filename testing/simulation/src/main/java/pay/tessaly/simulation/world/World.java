@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -44,6 +45,7 @@ public final class World {
     private final FeatureLevel build;
     private boolean healed;
     private @Nullable GatewayProfile gatewayProfile;
+    private int keyHashBits = NodeConfig.KEY_HASH_BITS;
 
     public World(Timeline time, Shape shape) {
         this(time, shape, FeatureLevel.LATEST);
@@ -58,6 +60,15 @@ public final class World {
         gateways.add(new CardGateway(this));
         store = new MemoryStore(time);
         client = new Client(this);
+    }
+
+    /** Before the founding: the histories' keys share 32 hashes. */
+    public void makeKeysCollide() {
+        keyHashBits = 5;
+    }
+
+    int keyHashBits() {
+        return keyHashBits;
     }
 
     /** Starts the first machines, runs {@code init}, and waits until all are ready. */

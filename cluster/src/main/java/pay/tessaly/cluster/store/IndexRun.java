@@ -1,0 +1,181 @@
+package pay.tessaly.cluster.store;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory.Item;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
+
+/**
+ * A file with the keys of one stretch of a history, which never changes. After its header come the {@linkplain FilterLine lines
+ * of its filter}, and then pages of {@linkplain KeyHash hashes and places}, in their order. A hash's high bits give its line, and the
+ * line gives its page. So a key that is absent costs one cache miss, and one that is there a read more.
+ */
+final class IndexRun {
+    static final int HEADER_BYTES = FilterLine.BYTES;
+    static final int PAGE_ENTRIES = 32;
+    static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+    /** With the checksum and the length. The last page may be shorter. */
+    static final int PAGE_BYTES = PAGE_ENTRIES * ENTRY_BYTES + 6;
+
+    private static final int LINES_PER_READ = 1 << 14;
+
+    /** Which run it is, and where its parts lie. */
+    record Layout(KeyHash hashing, long from, long upTo, long entries) {
+        /** One more follows them, to say where the last one's entries end. */
+        long lines() {
+            return entries / FilterLine.KEYS + 1;
+        }
+
+        long lineOf(long hash) {
+            return Math.unsignedMultiplyHigh(hash ^ Long.MIN_VALUE, lines());
+        }
+
+        int pages() {
+            return Math.toIntExact(Math.ceilDiv(entries, PAGE_ENTRIES));
+        }
+
+        long pageStart(int page) {
+            return HEADER_BYTES + (lines() + 1) * FilterLine.BYTES + (long) page * PAGE_BYTES;
+        }
+
+        /** Ties every checksum to this history and this stretch. A line or page adds its number. */
+        long salt() {
+            return HashCommon.murmurHash3(HashCommon.murmurHash3(hashing.seed() + from) + upTo) + hashing.bits();
+        }
+    }
+
+    private final String name;
+    private final Disk.File file;
+    private final Layout layout;
+    private final long salt;
+    private final MemorySegment filter;
+
+    private IndexRun(String name, Disk.File file, Layout layout) {
+        this.name = name;
+        this.file = file;
+        this.layout = layout;
+        salt = layout.salt();
+        checkFilter();
+        filter = file.map(HEADER_BYTES, layout.pageStart(0) - HEADER_BYTES);
+    }
+
+    /** @throws CorruptException if its header or filter is damaged, or it is another history's */
+    static IndexRun open(Disk disk, String name, KeyHash hashing, long from, long upTo) {
+        Disk.File file = disk.open(name);
+        try {
+            Decoder in = new Decoder(file.read(0, HEADER_BYTES));
+            int salt = (int) new Layout(hashing, from, upTo, 0).salt();
+            Decoder entries = Format.INDEX.readHeader(in, name) ? in.checked(salt) : null;
+            if (entries == null) {
+                throw damaged(name);
+            }
+            return new IndexRun(name, file, new Layout(hashing, from, upTo, entries.number()));
+        } catch (CorruptException damage) {
+            file.close();
+            throw damage;
+        }
+    }
+
+    /** By reads, since a bad sector under the mapping would stop the process. They also bring the filter into the page cache. */
+    private void checkFilter() {
+        for (long first = 0; first <= layout.lines(); first += LINES_PER_READ) {
+            int lines = (int) Math.min(LINES_PER_READ, layout.lines() + 1 - first);
+            MemorySegment read =
+                    MemorySegment.ofArray(file.read(HEADER_BYTES + first * FilterLine.BYTES, lines * FilterLine.BYTES));
+            for (long line = 0; line < lines; line++) {
+                if (read.byteSize() < (line + 1) * FilterLine.BYTES
+                        || FilterLine.ask(read, line, salt + first + line, 0) == FilterLine.Verdict.DAMAGED) {
+                    throw damaged(name);
+                }
+            }
+        }
+    }
+
+    String name() {
+        return name;
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    boolean mayHave(long hash) {
+        return mayHave(layout.lineOf(hash), hash);
+    }
+
+    private boolean mayHave(long line, long hash) {
+        FilterLine.Verdict verdict = FilterLine.ask(filter, line, salt + line, hash);
+        if (verdict == FilterLine.Verdict.DAMAGED) {
+            throw damaged(name);
+        }
+        return verdict == FilterLine.Verdict.PERHAPS;
+    }
+
+    /** The key's newest record in this stretch. A key that was often written can fill many pages, so the first is found by halving. */
+    @Nullable
+    Item find(String key, long hash, KeyHash.Records records) {
+        long line = layout.lineOf(hash);
+        int page = firstPage(line);
+        int lastPage = Math.min(firstPage(line + 1), layout.pages() - 1);
+        long[] entries = null;
+        for (int high = lastPage; page < high; ) {
+            int middle = (page + high) >>> 1;
+            long[] read = readPages(middle, 1);
+            if (read[read.length - 2] < hash) {
+                page = middle + 1;
+            } else {
+                high = middle;
+                entries = read;
+            }
+        }
+        for (; page <= lastPage; page++, entries = null) {
+            entries = entries == null ? readPages(page, 1) : entries;
+            for (int at = 0; at < entries.length; at += 2) {
+                Item item = entries[at] == hash ? layout.hashing.recordOf(key, hash, entries[at + 1], records) : null;
+                if (item != null || entries[at] > hash) {
+                    return item;
+                }
+            }
+        }
+        return null;
+    }
+
+    private int firstPage(long line) {
+        mayHave(line, 0);
+        return FilterLine.firstPage(filter, line);
+    }
+
+    /** Hashes and places in turn, of up to so many pages. */
+    long[] readPages(int first, int most) {
+        int count = (int) Math.min((long) most * PAGE_ENTRIES, layout.entries - (long) first * PAGE_ENTRIES);
+        long[] entries = new long[2 * count];
+        Decoder in = new Decoder(file.read(layout.pageStart(first), Math.ceilDiv(count, PAGE_ENTRIES) * PAGE_BYTES));
+        for (int page = first, at = 0; at < entries.length; page++) {
+            Decoder words = in.checked((int) salt + page);
+            if (words == null) {
+                throw damaged(name);
+            }
+            while (words.remaining() > 0) {
+                entries[at++] = (long) words.fixed32() << Integer.SIZE | Integer.toUnsignedLong(words.fixed32());
+            }
+        }
+        return entries;
+    }
+
+    static void writeWord(long word, Encoder out) {
+        out.fixed32((int) (word >> Integer.SIZE)).fixed32((int) word);
+    }
+
+    private static CorruptException damaged(String name) {
+        return CorruptException.inIndex(name + " is damaged, or is of another history");
+    }
+
+    void close() {
+        file.close();
+    }
+}

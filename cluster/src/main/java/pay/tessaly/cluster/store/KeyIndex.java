@@ -1,0 +1,167 @@
+package pay.tessaly.cluster.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.base.ShardHistory.Item;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
+
+/**
+ * Finds a history's records by their keys. It is a folder of {@linkplain IndexRun runs}, each named for the stretch that it covers.
+ * The names are its only manifest: whatever doesn't join on to the stretches before it is deleted, and read from the history again.
+ *
+ * <p>The shard's worker changes it, while its loop calls {@link #find}.
+ */
+final class KeyIndex {
+    /** A run is merged with the newer ones unless it is over this many times as large as they are. */
+    private static final int SIZE_RATIO = 2;
+
+    /** A smaller run counts as having so many, or those of a quiet shard would pile up. */
+    private static final int LEAST_ENTRIES = 4096;
+
+    /** For each run, so that merging speeds up when it falls behind. */
+    private static final int STEP_ENTRIES = 8192;
+
+    private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
+
+    private final Disk disk;
+    private final String folder;
+    private final KeyHash hashing;
+
+    /** Oldest first. Only the worker changes it, and holds the lock then. */
+    private final List<IndexRun> runs = new ArrayList<>();
+
+    /** Each is of newer runs than the one before, and goes first. So a long merge doesn't keep short ones waiting. */
+    private final ArrayDeque<IndexMerge> merges = new ArrayDeque<>();
+
+    private volatile boolean isOpen;
+
+    KeyIndex(Disk disk, String folder, KeyHash hashing) {
+        this.disk = disk;
+        this.folder = folder;
+        this.hashing = hashing;
+    }
+
+    /** @throws CorruptException if a run is damaged */
+    void open() {
+        close();
+        List<String> unused = new ArrayList<>();
+        Map<Long, Long> longest = new HashMap<>();
+        for (String file : disk.list(folder)) {
+            unused.add(folder + '/' + file);
+            Matcher stretch = NAME.matcher(file);
+            if (stretch.matches()) {
+                longest.merge(Long.valueOf(stretch.group(1)), Long.valueOf(stretch.group(2)), Math::max);
+            }
+        }
+        for (Long upTo; (upTo = longest.remove(coveredUpTo())) != null; ) {
+            String name = nameOf(coveredUpTo(), upTo);
+            replace(List.of(), IndexRun.open(disk, name, hashing, coveredUpTo(), upTo));
+            unused.remove(name);
+        }
+        unused.forEach(disk::delete);
+        isOpen = true;
+    }
+
+    KeyHash hashing() {
+        return hashing;
+    }
+
+    /** @throws CorruptException if the index is damaged */
+    synchronized @Nullable Item find(String key, long hash, KeyHash.Records records) {
+        Invariant.check(isOpen, "a closed index, in which every id would look new, is never asked");
+        Item item = null;
+        for (int each = runs.size() - 1; item == null && each >= 0; each--) {
+            IndexRun run = runs.get(each);
+            item = run.mayHave(hash) ? run.find(key, hash, records) : null;
+        }
+        return item;
+    }
+
+    long coveredUpTo() {
+        return runs.isEmpty() ? HistoryFile.START : runs.getLast().layout().upTo();
+    }
+
+    /** Takes the keys of the stretch that comes next. They are durable on return. */
+    void add(IndexEntries entries, long upTo) {
+        if (upTo > coveredUpTo()) {
+            IndexRunWriter run = start(coveredUpTo(), upTo, entries.size());
+            entries.writeSorted(run);
+            replace(List.of(), run.finish());
+        }
+    }
+
+    /** Merges for a few milliseconds. Returns false if there was nothing to do. */
+    boolean mergeSome() {
+        startMergeIfDue();
+        IndexMerge merge = merges.peekLast();
+        if (merge == null) {
+            return false;
+        }
+        if (merge.step(STEP_ENTRIES * runs.size())) {
+            replace(merges.removeLast().inputs(), merge.output().finish());
+            for (IndexRun replaced : merge.inputs()) {
+                replaced.close();
+                disk.delete(replaced.name());
+            }
+        } else {
+            merge.output().flush();
+        }
+        return true;
+    }
+
+    void mergeAll() {
+        for (boolean hasMerged = true; hasMerged; ) {
+            hasMerged = mergeSome();
+        }
+    }
+
+    private void startMergeIfDue() {
+        int firstFree =
+                merges.isEmpty() ? 0 : runs.indexOf(merges.getLast().inputs().getLast()) + 1;
+        long roomEntries = (disk.freeBytes() - Storage.RESERVE_BYTES) / (2 * IndexRun.ENTRY_BYTES);
+        int first = runs.size();
+        long entries = 0;
+        for (; first > firstFree; first--) {
+            long older = runs.get(first - 1).layout().entries();
+            boolean isTooLarge = first < runs.size() && older > SIZE_RATIO * Math.max(entries, LEAST_ENTRIES);
+            if (isTooLarge || entries + older > roomEntries) {
+                break;
+            }
+            entries += older;
+        }
+        List<IndexRun> inputs = List.copyOf(runs.subList(first, runs.size()));
+        if (inputs.size() > 1) {
+            merges.add(new IndexMerge(inputs, start(inputs.getFirst().layout().from(), coveredUpTo(), entries)));
+        }
+    }
+
+    private IndexRunWriter start(long from, long upTo, long entries) {
+        return new IndexRunWriter(disk, nameOf(from, upTo), new IndexRun.Layout(hashing, from, upTo, entries));
+    }
+
+    private String nameOf(long from, long upTo) {
+        return folder + '/' + from + '-' + upTo;
+    }
+
+    /** No look-up uses the old runs once this returns. */
+    private synchronized void replace(List<IndexRun> old, IndexRun run) {
+        runs.add(old.isEmpty() ? runs.size() : runs.indexOf(old.getFirst()), run);
+        runs.removeAll(old);
+    }
+
+    synchronized void close() {
+        isOpen = false;
+        merges.forEach(merge -> merge.output().close());
+        merges.clear();
+        runs.forEach(IndexRun::close);
+        runs.clear();
+    }
+}

@@ -1,0 +1,157 @@
+package pay.tessaly.cluster.store;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.io.FileDisk;
+
+class KeyIndexTest {
+    private static final String INDEX = "shard/index";
+
+    private final Map<String, Long> model = new HashMap<>();
+    private final DamageCounts damage = new DamageCounts();
+    private long historyId = 7;
+    private int bits = Storage.KEY_HASH_BITS;
+    private long checkpointed = HistoryFile.START;
+    private Disk disk;
+    private HistoryFile stored;
+    private History history;
+
+    @BeforeEach
+    void start(@TempDir Path folder) {
+        disk = new FileDisk(folder);
+        open();
+    }
+
+    @AfterEach
+    void close() {
+        stored.close();
+    }
+
+    private void open() {
+        stored = new HistoryFile(
+                disk, "shard", new HistoryChecksums(historyId, HistoryChecksums.Plain.ALL), damage, bits);
+        stored.prepare(checkpointed);
+        history = new History(stored, new Jobs(Runnable::run, Runnable::run, _ -> {}), checkpointed);
+    }
+
+    private void restart() {
+        close();
+        open();
+    }
+
+    private void checkpoint(IntStream numbers) {
+        numbers.forEach(number -> model.put("k" + number, history.append(1, "k" + number, out -> out.number(number))));
+        history.flush();
+        checkpointed = history.end();
+        history.startIndexing().run();
+    }
+
+    private void assertFindsTheNewest() {
+        model.forEach((key, position) -> {
+            assertThat(requireNonNull(history.find(key), key).position()).isEqualTo(position);
+            assertThat(history.find(key + "x")).isNull();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, 20000", "12, 1000", "1, 8"})
+    void itAgreesWithAMapThroughMergesAndRestarts(int hashBits, int mostKeys) {
+        bits = hashBits;
+        restart();
+        SplittableRandom random = new SplittableRandom(hashBits);
+        for (int round = 1; round <= 40; round++) {
+            checkpoint(random.ints(round % 7 == 0 ? 0 : random.nextInt(mostKeys), 0, 5 * mostKeys));
+            stored.index().mergeSome();
+            if (round % 9 == 0) {
+                restart();
+            }
+            if (round % 10 == 0) {
+                assertFindsTheNewest();
+            }
+        }
+        stored.index().mergeAll();
+
+        assertFindsTheNewest();
+        assertThat(disk.list(INDEX)).hasSizeLessThan(8);
+        assertThat(damage.found(DamageCounts.Part.INDEX)).isZero();
+    }
+
+    @Test
+    void aKeyWhoseEntriesFillManyPagesHidesNoOther() {
+        checkpoint(IntStream.range(0, 20_000).map(number -> number % 50 == 0 ? number : number % 3));
+        disk.delete(INDEX);
+        restart();
+
+        assertFindsTheNewest();
+    }
+
+    @Test
+    void aLostRunAndTheFilesOfAnEarlierReleaseAreMadeGoodFromTheHistory() {
+        checkpoint(IntStream.range(0, 100));
+        String first = disk.list(INDEX).getFirst();
+        checkpoint(IntStream.range(50, 200));
+        disk.delete(INDEX + '/' + first);
+        List.of("CURRENT", "000009.sst", first + ".new").forEach(name -> disk.replace(INDEX + '/' + name, new byte[9]));
+        restart();
+
+        assertFindsTheNewest();
+        assertThat(disk.list(INDEX)).containsExactly(HistoryFile.START + "-" + checkpointed);
+    }
+
+    @Test
+    void anotherHistorysIndexIsBuiltAgain() {
+        checkpoint(IntStream.range(0, 100));
+        historyId++;
+        restart();
+
+        assertFindsTheNewest();
+        assertThat(damage.repaired(DamageCounts.Part.INDEX)).isOne();
+    }
+
+    @Test
+    void noFlippedBitMakesAnOldKeyLookNew() {
+        checkpoint(IntStream.range(0, 70));
+        Disk.File run = disk.open(INDEX + '/' + disk.list(INDEX).getFirst());
+        long noticed = 0;
+        for (long at = IndexRun.HEADER_BYTES; at < run.size(); at++) {
+            byte[] intact = run.read(at, 1);
+            run.write(at, new byte[] {(byte) (intact[0] ^ (1 << (at % Byte.SIZE)))}, 1);
+            try {
+                assertFindsTheNewest();
+            } catch (CorruptException found) {
+                assertThat(found.part()).isEqualTo(CorruptException.Part.INDEX);
+                noticed++;
+            }
+            run.write(at, intact, 1);
+        }
+
+        assertThat(noticed).isEqualTo(run.size() - IndexRun.HEADER_BYTES);
+        run.close();
+    }
+
+    @Test
+    void aNewKeyReadsNoRecord() {
+        checkpoint(IntStream.range(0, 50_000));
+        Disk.File records = disk.open("shard/history");
+        records.truncate(0);
+        records.close();
+
+        assertThat(IntStream.range(0, 200_000).filter(number -> history.find("new" + number) != null))
+                .isEmpty();
+    }
+}
