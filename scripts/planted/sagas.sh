@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # Parked holds.
-plant page-left-unfinished holds saga/DeadlineIndex 'if (next < page.size())' 'if (false)'
+plant page-left-unfinished holds saga/DeadlineIndex 'if (2 * next < page.length)' 'if (false)'
 plant deadlines-not-loaded holds saga/DeadlineIndex 'unpaged.addAll(in.list(Deadline::read));' 'in.list(Deadline::read);'
 plant ended-hold-woken holds saga/ParkedSagas 'latest.position() == position' true
 plant capture-after-expiry holds leader/CheckoutExpiry '!checkout.awaitsShopper()' false

@@ -43,6 +43,11 @@ public record Cursor(int turn, long[] positions) {
         return parse(exchange, positions, positions, (_, _) -> false);
     }
 
+    /** Like {@link #ofPage}, with any number of positions. */
+    public static Cursor ofPage(Exchange exchange) {
+        return parse(exchange, 1, Integer.MAX_VALUE, (_, _) -> false);
+    }
+
     /** Like {@link #ofPage}, with a position for each shard. Those that splits have made since are at 0. */
     public static Cursor ofPageOfEach(Exchange exchange, List<Shard> shards) {
         return ofEach(exchange, shards, (_, _) -> false);

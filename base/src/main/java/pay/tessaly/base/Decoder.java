@@ -165,6 +165,10 @@ public final class Decoder {
         return BigEndian.getInt(buffer, skip(Integer.BYTES));
     }
 
+    public long fixed64() {
+        return (long) fixed32() << Integer.SIZE | Integer.toUnsignedLong(fixed32());
+    }
+
     public byte[] rest() {
         return Arrays.copyOfRange(buffer, skip(remaining()), end);
     }

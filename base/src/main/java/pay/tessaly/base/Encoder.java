@@ -129,6 +129,10 @@ public final class Encoder {
         return fixed32At(size - Integer.BYTES, value);
     }
 
+    public Encoder fixed64(long value) {
+        return fixed32((int) (value >>> Integer.SIZE)).fixed32((int) value);
+    }
+
     public Encoder fixed32At(int offset, int value) {
         BigEndian.putInt(buffer, offset, value);
         return this;

@@ -12,7 +12,12 @@ public interface ShardHistory {
     String NO_KEY = "";
 
     /** @param next the position of the record after it */
-    record Item(long position, long next, int kind, String key, Decoder value) {}
+    record Item(long position, long next, int kind, String key, Decoder value) {
+        /** The same record, with a second reader of its value. */
+        public Item fork() {
+            return new Item(position, next, kind, key, value.fork());
+        }
+    }
 
     /** Returns the record's position. A later record with the same key hides this one from {@link #find}. */
     long append(int kind, String key, Encodable value);

@@ -98,8 +98,8 @@ public final class EventViews {
                         found.isOpen() ? found.foundAtMs() : found.changedAtMs(),
                         json -> BreakRoutes.view(found, json));
             }
-            case Stored.RELEASED_FUNDS -> {
-                Funds funds = Funds.read(in);
+            case Stored.RELEASED_FUNDS, Stored.RELEASE_EVENT -> {
+                Funds funds = event.kind() == Stored.RELEASED_FUNDS ? Funds.read(in) : Funds.readEvent(event.key(), in);
                 yield new Event.View(
                         "funds.released",
                         Funds.nameOf(funds.checkout(), funds.seller()),

@@ -137,7 +137,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
     }
 
     private static boolean isOnLedger(Event event) {
-        return event.kind() == Stored.RELEASED_FUNDS && Stored.idIn(event.key()).isEmpty();
+        return event.kind() == Stored.RELEASED_FUNDS;
     }
 
     private static Funds fundsOf(Event release) {

@@ -1,6 +1,8 @@
 package pay.tessaly.api.finance;
 
+import java.util.Arrays;
 import java.util.List;
+import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
@@ -15,6 +17,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.pending.Positions;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.statement.LedgerQuery;
 import tools.jackson.core.JsonGenerator;
@@ -107,13 +110,21 @@ public final class PendingRoutes {
 
     private static void list(Exchange exchange) {
         String seller = exchange.id(3, "seller");
-        var query = new LedgerQuery.PendingLegs(seller, Ledgers.after(exchange), Ledgers.limit(exchange));
+        var from = new Positions(
+                Arrays.stream(Cursor.ofPage(exchange).positions()).boxed().toList());
+        var query = new LedgerQuery.PendingLegs(seller, from, Ledgers.limit(exchange));
 
         Ledgers.ask(
                 exchange,
                 Ledgers.of(exchange, seller),
                 query,
-                page -> Ledgers.showPage(exchange, "funds", page, Funds::read, PendingRoutes::view));
+                page -> exchange.json(200, json -> {
+                    Json.objects(json, "funds", page.list(Funds::read), funds -> view(funds, json));
+                    long[] next = Positions.read(page).all().stream()
+                            .mapToLong(Long::longValue)
+                            .toArray();
+                    Ledgers.next(next.length == 0 ? "" : new Cursor(0, next).text(exchange.placement()), json);
+                }));
     }
 
     public static void view(Funds funds, JsonGenerator json) {

@@ -80,7 +80,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
         boolean isEvent = switch (item.kind()) {
             case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
                 true;
-            case Stored.CHALLENGE_STEP -> true;
+            case Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT -> true;
             case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
             default -> false;
         };

@@ -27,8 +27,10 @@ public final class ReleaseCourier implements Duty {
     /** If a shard that is down holds this many back, the later releases of all shards wait for it. */
     private static final int MAX_CARRIED = 20_000;
 
-    private static final int MAX_READ_PER_TICK = 2000;
-    private static final int MAX_PER_COMMAND = 1000;
+    /** Sales lie between the releases, and a busy shard appends a third of this. */
+    private static final int MAX_RECORDS_PER_TICK = 30_000;
+
+    private static final int MAX_PER_COMMAND = 4000;
 
     private final Reactor reactor;
     private final Leader leader;
@@ -51,13 +53,14 @@ public final class ReleaseCourier implements Duty {
 
     @Override
     public void tick() {
-        long toldUpTo = carried.isEmpty() ? readUpTo : carried.firstKey() - 1;
-        if (toldUpTo > proposedUpTo) {
+        long toldUpTo = carried.isEmpty() ? readUpTo : carried.firstKey();
+        if (toldUpTo > Math.max(proposedUpTo, untold.toldUpTo())) {
             proposedUpTo = toldUpTo;
             leader.propose(UntoldReleases.told(toldUpTo));
         }
-        for (Funds released : untold.after(readUpTo, Math.min(MAX_READ_PER_TICK, MAX_CARRIED - carried.size()))) {
-            carried.put(++readUpTo, released);
+        if (carried.size() < MAX_CARRIED) {
+            readUpTo = untold.read(
+                    readUpTo, MAX_RECORDS_PER_TICK, (released, position) -> carried.put(position, released));
         }
         Placement placement = reactor.view().placement();
         Map<Integer, List<Long>> byShard = new TreeMap<>();

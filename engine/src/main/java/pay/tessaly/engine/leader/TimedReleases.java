@@ -14,8 +14,8 @@ import pay.tessaly.money.pending.PendingFunds;
  * steps, and yields to the shard's other work. It has no state to lose: the shard decides what is due.
  */
 final class TimedReleases {
-    private static final long STEP_EVERY_MS = 10;
-    private static final int LEGS_A_STEP = 64;
+    private static final long STEP_EVERY_MS = 20;
+    private static final int LEGS_A_STEP = 512;
 
     private final Reactor reactor;
     private final Leader leader;

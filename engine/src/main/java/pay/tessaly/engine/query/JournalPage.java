@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.EntryRecord;
+import pay.tessaly.money.journal.EntryScan;
 import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -35,12 +37,15 @@ public record JournalPage(List<Row> rows, long next, boolean more) {
     /** Times never go back, so the period ends at the first later entry. */
     public static Reply scan(ShardHistory history, long from, Span timesMs, int limit) {
         List<Row> rows = new ArrayList<>();
+        EntryScan entries = new EntryScan(history);
         long[] next = {from};
         int[] passed = {0};
         boolean[] more = {false};
         boolean valid = history.scan(from, item -> {
-            if (item.kind() == Stored.JOURNAL_ENTRY) {
-                byte[] entry = item.value().rest();
+            if (EntryRecord.isEntry(item)) {
+                byte[] entry = item.kind() == Stored.JOURNAL_ENTRY
+                        ? item.value().rest()
+                        : entries.read(item).toBytes();
                 long postedAtMs = PostedEntry.timeIn(entry);
                 if (postedAtMs >= timesMs.to()) {
                     return false;

@@ -4,7 +4,11 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.LegId;
+import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.Splitting;
@@ -17,7 +21,9 @@ import pay.tessaly.money.saga.Stored;
  * Records the event of a release on its checkout's shard, so that all of a checkout's events are in one history and have one
  * order. It keeps nothing but those records.
  */
-public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements Part {
+public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements Part, Splitting {
+    private static final char KEY_SIGN = '+';
+
     /** The only command, which may be repeated. The reply says for each release whether it has its event now. */
     public static Encodable announce(List<Funds> released) {
         return PartTag.RELEASES.address(out -> out.list(released, Funds::write));
@@ -42,15 +48,17 @@ public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements
         if (!shard.ownership().owns(released.checkout()) || awaitsSale(released)) {
             return false;
         }
-        String key = released.checkout() + "#+" + released.seller();
+        String key = released.leg().key(KEY_SIGN);
         if (history.find(key) == null) {
-            history.append(Stored.RELEASED_FUNDS, key, released);
+            history.append(Stored.RELEASE_EVENT, key, released::writeEvent);
         }
         return true;
     }
 
+    /** A checkout stays in memory while the ledger has yet to acknowledge an entry of it. */
     private boolean awaitsSale(Funds released) {
-        return shard.find(released.checkout()) instanceof Checkout checkout
+        return shard.isInMemory(released.checkout())
+                && shard.find(released.checkout()) instanceof Checkout checkout
                 && awaitsEventOfSale(checkout, released.seller());
     }
 
@@ -68,6 +76,18 @@ public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements
 
     @Override
     public Splitting splitting() {
-        return Splitting.STAYS_WITH_PARENT;
+        return this;
+    }
+
+    @Override
+    public void give(HashSlice given, Encoder out) {}
+
+    @Override
+    public void take(Decoder in, FeatureLevel written, CopiedPositions positions) {}
+
+    @Override
+    public boolean childNeeds(ShardHistory.Item record, HashSlice given) {
+        return record.kind() == Stored.RELEASE_EVENT
+                && given.contains(LegId.inKey(record.key()).checkout());
     }
 }

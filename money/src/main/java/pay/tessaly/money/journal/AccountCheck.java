@@ -8,6 +8,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.AccountsOnDisk.Name;
+import pay.tessaly.money.saga.Stored;
 
 /**
  * One pass of a {@link JournalCheck} over one part of the sellers. It recomputes their accounts, and compares them with
@@ -58,7 +59,12 @@ final class AccountCheck {
             return;
         }
         SellerAccounts own = accounts.withRoomFor(entry, change(entry.seller(), entry.currency()));
-        if (posted.backBytes() != own.backBytesFrom(item.position())) {
+        boolean isListed = true;
+        if (item.kind() == Stored.DEFERRED_SALE) {
+            isListed =
+                    entry.deferral() != null && item.value().fork().number() == own.listDeferredSale(item.position());
+        }
+        if (!isListed || posted.backBytes() != own.backBytesFrom(item.position())) {
             fault(item, "doesn't follow the entries before it");
         }
         own.post(entry, item.position());

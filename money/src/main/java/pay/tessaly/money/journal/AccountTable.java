@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -16,7 +17,7 @@ import pay.tessaly.base.HashRange;
  */
 public final class AccountTable implements Encodable {
     /** With an id as long as a UUID, the pending account, and the arrays' spare room. */
-    public static final int BYTES_PER_ROW = 222;
+    public static final int BYTES_PER_ROW = 230;
 
     static final int ABSENT = -1;
 
@@ -63,10 +64,10 @@ public final class AccountTable implements Encodable {
      * Brings the entries' rows into the processor's cache, and changes nothing. One look-up is four misses in a row. Here
      * each stage runs for all the entries, so their misses overlap.
      */
-    void prefetch(List<Entry> entries) {
+    <T> void prefetch(List<T> entries, Function<T, String> seller, Function<T, String> currency) {
         long[] found = new long[entries.size()];
         for (int i = 0; i < found.length; i++) {
-            found[i] = firstHash(entries.get(i).seller(), entries.get(i).currency());
+            found[i] = firstHash(seller.apply(entries.get(i)), currency.apply(entries.get(i)));
         }
         for (int i = 0; i < found.length; i++) {
             found[i] = rows.get(found[i]);
@@ -111,9 +112,8 @@ public final class AccountTable implements Encodable {
 
     /** The same accounts, with room for all that the entry posts to them. */
     SellerAccounts withRoomFor(Entry entry, SellerAccounts accounts) {
-        return entry.kind().cause() == EntryKind.Cause.PENDING_FUNDS && accounts.isInMemory()
-                ? widen(accounts)
-                : accounts;
+        boolean needsRoom = entry.kind().cause() == EntryKind.Cause.PENDING_FUNDS || entry.deferral() != null;
+        return needsRoom && !accounts.hasRoomForPending() ? widen(accounts) : accounts;
     }
 
     static int wordsPerRow(long[] page) {

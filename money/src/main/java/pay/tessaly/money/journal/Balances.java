@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -44,8 +45,8 @@ public final class Balances implements Encodable {
     }
 
     /** Makes posting these entries faster. */
-    public void prefetch(List<Entry> entries) {
-        inMemory.prefetch(entries);
+    public <T> void prefetch(List<T> entries, Function<T, String> seller, Function<T, String> currency) {
+        inMemory.prefetch(entries, seller, currency);
     }
 
     /** The accounts to post this entry to. */

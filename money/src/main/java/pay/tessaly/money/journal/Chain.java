@@ -1,10 +1,11 @@
 package pay.tessaly.money.journal;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Sha256;
+import pay.tessaly.money.saga.Stored;
 
 /**
  * The hash chain over a journal. A seal is the SHA-256 of the seal before it and of a block of entries. The head is
@@ -14,15 +15,18 @@ final class Chain implements Encodable {
     static final int HASH_BYTES = 32;
     private static final int BLOCK_BYTES = 16 << 10;
 
-    private final MessageDigest sha256 = sha256();
+    private final MessageDigest sha256 = Sha256.newDigest();
 
     /** The last seal, at first zeros, and then the entries since. */
     private final Encoder block = new Encoder().raw(new byte[HASH_BYTES], 0, HASH_BYTES);
 
     private long entries;
 
-    /** Returns the entry's binary form, good until the next call, so that it is encoded only once. */
-    Encodable add(Encodable entry) {
+    /** Returns the record's value, good until the next call, so that it is encoded only once. Where its kind and key have a meaning, they are hashed too. */
+    Encodable add(int kind, String key, Encodable entry) {
+        if (kind != Stored.JOURNAL_ENTRY) {
+            block.number(kind).text(key);
+        }
         int start = block.size();
         entry.write(block);
         entries++;
@@ -57,13 +61,5 @@ final class Chain implements Encodable {
         entries = in.number();
         byte[] open = in.bytes();
         block.clear().raw(open, 0, open.length);
-    }
-
-    private static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new IllegalStateException("every JDK has SHA-256", impossible);
-        }
     }
 }

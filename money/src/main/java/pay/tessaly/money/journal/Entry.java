@@ -89,6 +89,21 @@ public record Entry(
         return Party.isPlatform(party) ? checkout : party;
     }
 
+    Entry of(String otherCheckout, String otherSeller) {
+        return new Entry(
+                kind,
+                otherSeller,
+                currency,
+                split,
+                otherCheckout,
+                transfer,
+                operation,
+                note,
+                origin,
+                funding,
+                platformShare);
+    }
+
     public Entry at(GatewayNumber gateway) {
         return from(origin.at(gateway));
     }

@@ -10,7 +10,6 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.GatewayNumber;
-import pay.tessaly.money.saga.Stored;
 
 /**
  * One ledger shard's slice of the clearing account at each of several gateways, less the payouts that are on their way. It
@@ -48,9 +47,10 @@ public final class GatewayFunds implements Encodable {
             oldEnd = history.end();
         }
         int[] left = {RECORDS_PER_STEP};
+        EntryScan scan = new EntryScan(history);
         history.scan(oldFrom, item -> {
-            if (item.position() < oldEnd && item.kind() == Stored.JOURNAL_ENTRY) {
-                count(PostedEntry.read(item.value()).entry());
+            if (item.position() < oldEnd && EntryRecord.isEntry(item)) {
+                count(scan.read(item).entry());
             }
             oldFrom = item.next();
             return --left[0] > 0 && oldFrom < oldEnd;

@@ -19,6 +19,7 @@ public final class Journal implements Encodable {
     private final TimeMarks marks;
     private final GatewayFunds gatewayFunds;
     private boolean marksTimes;
+    private boolean shortensRecords;
     private long lastPostedAtMs;
     private long floorMs;
 
@@ -33,10 +34,15 @@ public final class Journal implements Encodable {
     public void upgrade(FeatureLevel level) {
         balances.upgrade(level);
         marksTimes = level.atLeast(FeatureLevel.V0_3);
+        shortensRecords = level.atLeast(FeatureLevel.V0_5);
     }
 
     /** Returns the entry's position. Times never go back, so that entries can be searched by them. */
     public long post(Entry entry, long commandMs) {
+        return post(entry, shortensRecords ? EntryRecord.shortestFor(entry) : EntryRecord.WHOLE, commandMs);
+    }
+
+    public long post(Entry entry, EntryRecord record, long commandMs) {
         long nowMs = Math.max(commandMs, floorMs);
         if (Days.of(nowMs) > Days.of(lastPostedAtMs)) {
             days.start(Days.of(nowMs), balances.byCurrency());
@@ -45,7 +51,11 @@ public final class Journal implements Encodable {
         SellerAccounts accounts = balances.accountsFor(entry);
         long position = history.end();
         PostedEntry posted = new PostedEntry(lastPostedAtMs, accounts.backBytesFrom(position), entry);
-        history.append(Stored.JOURNAL_ENTRY, ShardHistory.NO_KEY, chain.add(posted));
+        long backToSale = record.kind() == Stored.DEFERRED_SALE ? accounts.listDeferredSale(position) : 0;
+        history.append(
+                record.kind(),
+                record.key(),
+                chain.add(record.kind(), record.key(), out -> record.write(posted, backToSale, out)));
         balances.post(accounts, entry, position);
         gatewayFunds.count(entry);
         if (accounts.isAtMarker()) {
@@ -57,7 +67,9 @@ public final class Journal implements Encodable {
         if (marksTimes) {
             marks.addIfDue(chain.entries(), lastPostedAtMs);
         }
-        if (entry.kind() != EntryKind.SALE && !entry.checkout().isEmpty()) {
+        boolean isFoundWithSale =
+                entry.kind() == EntryKind.SALE || record.kind() == Stored.DEFERRAL || record.kind() == Stored.RELEASE;
+        if (!isFoundWithSale && !entry.checkout().isEmpty()) {
             besideSales(entry.checkout()).add(out -> out.number(position));
         }
         balances.save(accounts);
@@ -69,6 +81,10 @@ public final class Journal implements Encodable {
         return Math.max(days.startOf(Days.of(timeMs)), marks.lastBefore(timeMs, chain.entries()));
     }
 
+    public boolean isEmpty() {
+        return chain.entries() == 0;
+    }
+
     /** No entry will ever be dated before this. */
     public long closedBeforeMs() {
         return Math.max(lastPostedAtMs, floorMs);
@@ -78,7 +94,7 @@ public final class Journal implements Encodable {
         floorMs = Math.max(floorMs, timeMs);
     }
 
-    /** The positions of a checkout's entries other than sales. Sales are too many to index, and are found by time. */
+    /** The positions of a checkout's entries other than sales. Sales are too many to index, and are found by time. A sale leads to its deferral and release. */
     public Trail besideSales(String checkout) {
         return Trail.named(history, "c:" + checkout);
     }

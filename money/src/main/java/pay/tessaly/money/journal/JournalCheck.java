@@ -53,6 +53,7 @@ public final class JournalCheck {
     private final Set<Long> headsWanted;
     private final int passes;
     private final Chain chain = new Chain();
+    private final EntryScan scan = new EntryScan();
     private final Map<String, Totals> totals = new TreeMap<>();
     private final Map<Long, String> heads = new TreeMap<>();
     private final List<String> faults = new ArrayList<>();
@@ -91,14 +92,17 @@ public final class JournalCheck {
         }
         try {
             switch (item.kind()) {
-                case Stored.JOURNAL_ENTRY -> addEntry(item);
                 case Stored.MARKER -> part.checkMarker(item);
                 case Stored.SELLER_ACCOUNTS -> part.compare(Name.ofKey(item.key()), item.value());
                 case Stored.ACCOUNT_NAMES -> item.value().list(Name::read).forEach(part::noteListed);
                 case Stored.SEAL -> checkSeal(item);
                 case Stored.DAY_TOTALS -> checkDay(item);
                 case Stored.TIME_MARK -> checkTimeMark(item);
-                default -> {}
+                default -> {
+                    if (EntryRecord.isEntry(item)) {
+                        addEntry(item);
+                    }
+                }
             }
         } catch (MalformedException | IllegalStateException unreadable) {
             fault(item, "can't be read: " + unreadable.getMessage());
@@ -107,17 +111,16 @@ public final class JournalCheck {
 
     private void addEntry(ShardHistory.Item item) {
         if (pass > 0) {
-            part.addEntry(item, PostedEntry.read(item.value()));
+            part.addEntry(item, scan.read(item));
             return;
         }
         if (chain.isFull()) {
             fault(item, "stands where a seal should be");
             chain.seal();
         }
-        byte[] bytes = item.value().rest();
-        chain.add(out -> out.raw(bytes, 0, bytes.length));
+        chain.add(item.kind(), item.key(), item.value().fork()::copyRest);
         noteHead();
-        PostedEntry posted = PostedEntry.read(new Decoder(bytes));
+        PostedEntry posted = scan.read(item);
         if (Days.of(posted.postedAtMs()) > Days.of(lastPostedAtMs)) {
             startDay(Days.of(posted.postedAtMs()), item);
         }

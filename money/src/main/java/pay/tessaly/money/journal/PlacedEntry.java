@@ -8,7 +8,8 @@ import pay.tessaly.base.ShardHistory;
 /** An entry with its position in the shard's history, which is part of its id. */
 public record PlacedEntry(long position, PostedEntry posted) implements Encodable {
     public static PlacedEntry at(ShardHistory history, long position) {
-        return new PlacedEntry(position, PostedEntry.read(history.read(position).value()));
+        return new PlacedEntry(
+                position, EntryRecord.read(history.read(position), sale -> EntryRecord.read(history.read(sale))));
     }
 
     public Entry entry() {

@@ -15,6 +15,10 @@ public record PostedEntry(long postedAtMs, long backBytes, Entry entry) implemen
         entry.write(out.number(postedAtMs).number(backBytes));
     }
 
+    PostedEntry of(String checkout, String seller) {
+        return new PostedEntry(postedAtMs, backBytes, entry.of(checkout, seller));
+    }
+
     /** The time of an entry in its binary form. */
     public static long timeIn(byte[] posted) {
         return new Decoder(posted).number();

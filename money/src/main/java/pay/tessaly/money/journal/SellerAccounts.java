@@ -10,7 +10,11 @@ public final class SellerAccounts implements Encodable {
     private static final int LAST_POSITION = 1;
     private static final int COST_ON_DISK = 10;
     private static final int TOTALS = 2;
-    static final int WORDS = TOTALS + Totals.SELLER_WORDS;
+    private static final int LAST_DEFERRED_SALE = TOTALS + Totals.SELLER_WORDS;
+    static final int WORDS = LAST_DEFERRED_SALE + 1;
+
+    /** In the binary form, from V0_5. The totals that follow never start with it. */
+    private static final int DEFERRED_SALE_FOLLOWS = 127;
 
     /** Of a row with no room for the pending account. */
     static final int PLAIN_WORDS = TOTALS + Totals.PLAIN_SELLER_WORDS;
@@ -62,6 +66,22 @@ public final class SellerAccounts implements Encodable {
         return entries() == 0 ? 0 : position - lastPosition();
     }
 
+    boolean hasRoomForPending() {
+        return !isInMemory() || AccountTable.wordsPerRow(words) == WORDS;
+    }
+
+    /** The position of the newest {@link EntryRecord#deferredSale}, or 0. */
+    public long lastDeferredSale() {
+        return hasRoomForPending() ? words[start + LAST_DEFERRED_SALE] : 0;
+    }
+
+    /** Returns how far back the one before is, or 0. */
+    long listDeferredSale(long position) {
+        long last = lastDeferredSale();
+        words[start + LAST_DEFERRED_SALE] = position;
+        return last == 0 ? 0 : position - last;
+    }
+
     boolean isAtMarker() {
         return entries() % Marker.EVERY == 0;
     }
@@ -86,7 +106,7 @@ public final class SellerAccounts implements Encodable {
     }
 
     public Totals totals() {
-        return new Totals(words, start + TOTALS, (isInMemory() ? AccountTable.wordsPerRow(words) : WORDS) - TOTALS);
+        return new Totals(words, start + TOTALS, hasRoomForPending() ? Totals.SELLER_WORDS : Totals.PLAIN_SELLER_WORDS);
     }
 
     public long entries() {
@@ -103,7 +123,11 @@ public final class SellerAccounts implements Encodable {
     }
 
     void writeNumbers(Encoder out) {
-        totals().write(out.number(entries()).number(lastPosition()));
+        out.number(entries()).number(lastPosition());
+        if (lastDeferredSale() != 0) {
+            out.number(DEFERRED_SALE_FOLLOWS).number(lastPosition() - lastDeferredSale());
+        }
+        totals().write(out);
     }
 
     /** Whether these {@link #writeNumbers numbers} have the pending account. */
@@ -117,6 +141,9 @@ public final class SellerAccounts implements Encodable {
     SellerAccounts load(Decoder in) {
         words[start + ENTRIES] = in.number();
         words[start + LAST_POSITION] = in.number();
+        if (in.skipIf(DEFERRED_SALE_FOLLOWS)) {
+            listDeferredSale(lastPosition() - in.number());
+        }
         totals().load(in);
         return this;
     }

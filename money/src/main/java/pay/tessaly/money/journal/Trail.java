@@ -64,14 +64,17 @@ public record Trail(ShardHistory history, String key) {
         }
     }
 
-    private long newest() {
+    public long newest() {
         ShardHistory.Item item = history.find(key);
         return item == null ? NONE : item.position();
     }
 
     private boolean isLink(long position) {
-        return position < history.end()
-                && history.scan(position, _ -> false)
-                && history.read(position).key().equals(key);
+        return startsRecord(history, position) && history.read(position).key().equals(key);
+    }
+
+    /** For a position from a client. */
+    public static boolean startsRecord(ShardHistory history, long position) {
+        return position > 0 && position < history.end() && history.scan(position, _ -> false);
     }
 }

@@ -116,7 +116,7 @@ public final class Ledger implements SagaStateMachine, Part {
         // What a source knows to be posted is past the mark only if a loss of data was accepted.
         long mark = Math.max(postedUpTo.getOrDefault(post.source(), 0L), post.posted());
         long number = post.after();
-        journal.balances().prefetch(post.entries());
+        journal.balances().prefetch(post.entries(), Entry::seller, Entry::currency);
         for (Entry entry : post.entries()) {
             number++;
             if (number == mark + 1) {
@@ -376,6 +376,7 @@ public final class Ledger implements SagaStateMachine, Part {
     public void upgrade(FeatureLevel next) {
         level = next;
         journal.upgrade(next);
+        pending.upgrade(next);
     }
 
     @Override

@@ -1,11 +1,21 @@
 package pay.tessaly.money.pending;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Deferral;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.EntryRecord;
+import pay.tessaly.money.journal.LegId;
+import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Stored;
 
 /**
  * The seller's proceeds of one deferred leg.
@@ -42,9 +52,77 @@ public record Funds(
         return Math.max(0, earned);
     }
 
-    /** What the event of its release is named by. On the ledger shard it is also its key, and no id starts with this sign. */
+    /** What the event of its release is named by. Below V0_5 it is also the key of its records. */
     public static String nameOf(String checkout, String seller) {
         return "!f:" + Saga.key(checkout, seller);
+    }
+
+    public LegId leg() {
+        return new LegId(checkout, seller);
+    }
+
+    /** What a deferred sale alone makes pending. */
+    static Funds of(PostedEntry posted) {
+        Entry sale = posted.entry();
+        return new Funds(
+                sale.checkout(),
+                sale.seller(),
+                sale.currency(),
+                requireNonNull(sale.deferral()),
+                posted.postedAtMs(),
+                sale.changeOf(Account.PAYABLE),
+                State.PENDING,
+                0);
+    }
+
+    /** Reads any record that has a leg's funds, on either kind of shard. */
+    public static Funds in(ShardHistory.Item item) {
+        return switch (item.kind()) {
+            case Stored.DEFERRED_SALE -> of(EntryRecord.read(item));
+            case Stored.RELEASE -> {
+                PostedEntry posted = EntryRecord.read(item);
+                Entry entry = posted.entry();
+                yield readRelease(
+                        new LegId(entry.checkout(), entry.seller()),
+                        entry.currency(),
+                        entry.split().amount(),
+                        posted.postedAtMs(),
+                        item.value());
+            }
+            case Stored.RELEASE_EVENT -> readEvent(item.key(), item.value());
+            default -> read(item.value());
+        };
+    }
+
+    /** The value of a {@link Stored#RELEASE_EVENT}, whose key names the leg. */
+    public void writeEvent(Encoder out) {
+        writeRelease(out.text(currency).number(earned).number(releasedAtMs));
+    }
+
+    public static Funds readEvent(String key, Decoder in) {
+        return readRelease(LegId.inKey(key), in.text(), in.number(), in.number(), in);
+    }
+
+    /** What a release's entry doesn't say. Its times count back from the entry's, since most releases come at their time. */
+    void writeRelease(Encoder out) {
+        long lateMs = releasedAtMs - deferral.payableAtMs();
+        out.choice(state)
+                .number(releasedAtMs - createdAtMs)
+                .number(!deferral.hasTime() ? 0 : lateMs >= 0 ? 2 * lateMs + 1 : -2 * lateMs);
+    }
+
+    private static Funds readRelease(LegId leg, String currency, long earned, long releasedAtMs, Decoder in) {
+        State state = in.choice(State.ALL);
+        long createdAtMs = releasedAtMs - in.number();
+        long lateness = in.number();
+        Deferral deferral = lateness == 0
+                ? Deferral.UNTIL_RELEASE
+                : new Deferral(releasedAtMs + (lateness % 2 == 0 ? lateness : -lateness) / 2);
+        return new Funds(leg.checkout(), leg.seller(), currency, deferral, createdAtMs, earned, state, releasedAtMs);
+    }
+
+    Entry move(EntryKind kind, long amount) {
+        return EntryRecord.move(kind, leg(), currency, Math.max(0, amount));
     }
 
     Funds plus(long change) {

@@ -1,5 +1,7 @@
 package pay.tessaly.money.pending;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +13,8 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
-import pay.tessaly.money.journal.PostedEntry;
+import pay.tessaly.money.journal.EntryRecord;
+import pay.tessaly.money.journal.EntryScan;
 import pay.tessaly.money.saga.Stored;
 
 /**
@@ -24,6 +27,10 @@ public final class FundsCheck {
     private static final int BYTES_PER_LEG = 300;
 
     private record Leg(String checkout, String seller, String currency) {
+        static Leg of(Funds funds) {
+            return new Leg(funds.checkout(), funds.seller(), funds.currency());
+        }
+
         @Override
         public String toString() {
             return "the pending " + currency + " funds of seller " + seller + " in checkout " + checkout;
@@ -42,7 +49,9 @@ public final class FundsCheck {
     private final ArrayDeque<Part> left = new ArrayDeque<>();
     private final List<String> faults = new ArrayList<>();
     private @Nullable Part part = new Part(0, 1);
+    private final EntryScan entries = new EntryScan();
     private @Nullable Leg recordDue;
+    private @Nullable Funds sold;
 
     /** @param maxBytes about how much memory it may take */
     public FundsCheck(long maxBytes) {
@@ -56,15 +65,28 @@ public final class FundsCheck {
             return;
         }
         try {
+            if (EntryRecord.isEntry(item)) {
+                addEntry(entries.read(item).entry(), present);
+            }
             switch (item.kind()) {
-                case Stored.JOURNAL_ENTRY ->
-                    addEntry(PostedEntry.read(item.value().fork()).entry(), present);
-                case Stored.PENDING_FUNDS, Stored.RELEASED_FUNDS ->
-                    compare(Funds.read(item.value().fork()), present);
+                case Stored.DEFERRED_SALE -> {
+                    sold = Funds.in(item.fork());
+                    expectRecordOf(sold.amount() == 0 ? null : Leg.of(sold));
+                }
+                case Stored.DEFERRAL -> {
+                    // Otherwise the sale doesn't stand for the funds, and a record of them must follow.
+                    if (sold != null
+                            && sold.amount()
+                                    == entries.read(item).entry().split().amount()) {
+                        compare(sold);
+                    }
+                }
+                case Stored.PENDING_FUNDS, Stored.RELEASED_FUNDS, Stored.RELEASE, Stored.BARE_RELEASE ->
+                    compare(Funds.in(item.fork()));
                 default -> {}
             }
         } catch (MalformedException | IllegalStateException unreadable) {
-            if (item.kind() != Stored.JOURNAL_ENTRY) {
+            if (!EntryRecord.isEntry(item)) {
                 fault("the record at byte " + item.position() + " can't be read: " + unreadable.getMessage());
             }
         }
@@ -88,14 +110,14 @@ public final class FundsCheck {
         }
     }
 
-    private void compare(Funds funds, Part present) {
-        Leg leg = new Leg(funds.checkout(), funds.seller(), funds.currency());
+    private void compare(Funds funds) {
+        Leg leg = Leg.of(funds);
         if (leg.equals(recordDue)) {
             recordDue = null;
         }
         long recorded = funds.isPending() ? funds.amount() : 0;
         long posted = inAccount.getOrDefault(leg, 0L);
-        if (present.has(leg) && recorded != posted) {
+        if (requireNonNull(part).has(leg) && recorded != posted) {
             fault(leg + " are " + recorded + ", but the pending account has " + posted + " for them");
         }
     }

@@ -1,25 +1,24 @@
 package pay.tessaly.money.pending;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.PlacedEntry;
-import pay.tessaly.money.journal.Split;
-import pay.tessaly.money.journal.Trail;
+import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.saga.DeadlineIndex;
 import pay.tessaly.money.saga.Reply;
-import pay.tessaly.money.saga.Stored;
 
 /**
  * Keeps the proceeds of one ledger shard's deferred legs out of their sellers' payable balances.
@@ -32,13 +31,12 @@ import pay.tessaly.money.saga.Stored;
  * <p>Each leg's {@link Funds} are only in the history, and so is nearly all of the index of their times.
  */
 public final class PendingFunds implements Encodable {
-    /** For one page of a list, which is read on the shard's reactor in one go. */
-    private static final int MAX_LEGS_READ = 1000;
 
     private final ShardHistory history;
     private final Journal journal;
     private final DeadlineIndex deadlines;
     private final UntoldReleases untold;
+    private final FundsRecords records;
     private long count;
 
     public PendingFunds(ShardHistory history, Journal journal) {
@@ -46,16 +44,27 @@ public final class PendingFunds implements Encodable {
         this.journal = journal;
         deadlines = new DeadlineIndex(history);
         untold = new UntoldReleases(history);
+        records = new FundsRecords(history, journal, untold);
+    }
+
+    public void upgrade(FeatureLevel level) {
+        if (level.atLeast(FeatureLevel.V0_5)) {
+            records.useEntries();
+            deadlines.shortenPages();
+        }
     }
 
     /** Posts an entry from a checkout shard, with what it does to its leg's pending funds. */
     public void post(Entry entry, long nowMs) {
         Deferral deferral = entry.deferral();
+        long position = deferral == null ? 0 : records.postIfFirst(entry, nowMs);
+        if (position > 0) {
+            open(entry, position, nowMs);
+            return;
+        }
         boolean mayConcern = deferral != null || (count > 0 && entry.kind() != EntryKind.SALE && earnedBy(entry) != 0);
         Funds known = mayConcern ? find(entry.checkout(), entry.seller()) : null;
-        if (known == null && deferral != null) {
-            open(entry, deferral, nowMs);
-        } else if (known != null && known.isPending() && known.currency().equals(entry.currency())) {
+        if (known != null && known.isPending() && known.currency().equals(entry.currency())) {
             follow(known, entry, nowMs);
         } else {
             journal.post(entry, nowMs);
@@ -67,19 +76,15 @@ public final class PendingFunds implements Encodable {
         return entry.kind().isAboutBreak() ? 0 : entry.changeOf(Account.PAYABLE);
     }
 
-    private void open(Entry sale, Deferral deferral, long nowMs) {
-        long earned = earnedBefore(sale) + earnedBy(sale);
-        Funds funds = new Funds(
-                sale.checkout(), sale.seller(), sale.currency(), deferral, nowMs, earned, Funds.State.PENDING, 0);
-        journal.post(sale, nowMs);
+    private void open(Entry sale, long salePosition, long nowMs) {
+        Funds funds = Funds.of(new PostedEntry(records.timeOf(nowMs), 0, sale)).plus(earnedBefore(sale));
+        Deferral deferral = funds.deferral();
         if (deferral.payableAtMs() <= nowMs) {
-            save(funds.released(Funds.State.RELEASED_BY_TIME, nowMs));
+            records.save(funds.released(Funds.State.RELEASED_BY_TIME, nowMs));
             return;
         }
-        move(EntryKind.FUNDS_DEFERRED, funds, funds.amount(), nowMs);
-        long position = save(funds);
+        long position = records.defer(funds, sale, salePosition, nowMs);
         count++;
-        checkoutsOf(sale.seller()).add(out -> out.text(sale.checkout()));
         if (deferral.hasTime()) {
             deadlines.add(deferral.payableAtMs(), position);
         }
@@ -100,10 +105,10 @@ public final class PendingFunds implements Encodable {
     /** In this order, a statement's payable balance never dips by what the pending funds cover. */
     private void follow(Funds before, Entry entry, long nowMs) {
         Funds after = before.plus(earnedBy(entry));
-        move(EntryKind.FUNDS_DRAWN, before, before.amount() - after.amount(), nowMs);
+        records.postUnlessEmpty(before.move(EntryKind.FUNDS_DRAWN, before.amount() - after.amount()), nowMs);
         journal.post(entry, nowMs);
-        move(EntryKind.FUNDS_DEFERRED, after, after.amount() - before.amount(), nowMs);
-        save(after);
+        records.postUnlessEmpty(after.move(EntryKind.FUNDS_DEFERRED, after.amount() - before.amount()), nowMs);
+        records.save(after);
     }
 
     /** Answers whether the leg's sale is here, and then with its funds. Those that are released already stay as they are. */
@@ -121,42 +126,20 @@ public final class PendingFunds implements Encodable {
      * change of leader can lose one. A leg that was released early has left its time behind, which is dropped here.
      */
     public void releaseDue(long nowMs, int limit) {
-        deadlines.takeDue(nowMs, limit, position -> {
-            Funds first = Funds.read(history.read(position).value());
-            release(requireNonNull(find(first.checkout(), first.seller())), Funds.State.RELEASED_BY_TIME, nowMs);
-        });
+        List<Funds> due = new ArrayList<>();
+        deadlines.takeDue(nowMs, limit, position -> due.add(records.latest(history.read(position))));
+        journal.balances().prefetch(due, Funds::seller, Funds::currency);
+        due.forEach(funds -> release(funds, Funds.State.RELEASED_BY_TIME, nowMs));
     }
 
     private Funds release(Funds funds, Funds.State how, long nowMs) {
         if (!funds.isPending()) {
             return funds;
         }
-        move(EntryKind.FUNDS_RELEASED, funds, funds.amount(), nowMs);
-        Funds released = funds.released(how, nowMs);
-        save(released);
+        Funds released = funds.released(how, records.timeOf(nowMs));
+        records.release(released, nowMs);
         count--;
         return released;
-    }
-
-    private void move(EntryKind kind, Funds funds, long amount, long nowMs) {
-        if (amount > 0) {
-            journal.post(
-                    new Entry(kind, funds.seller(), funds.currency(), Split.whole(amount), funds.checkout(), "", ""),
-                    nowMs);
-        }
-    }
-
-    /** A release's record ends with its number, unless the record is itself the event. */
-    private long save(Funds funds) {
-        String key = Funds.nameOf(funds.checkout(), funds.seller());
-        if (funds.isPending() || !untold.isInUse()) {
-            return history.append(funds.isPending() ? Stored.PENDING_FUNDS : Stored.RELEASED_FUNDS, key, funds);
-        }
-        long number = untold.add(funds);
-        return history.append(Stored.PENDING_FUNDS, key, out -> {
-            funds.write(out);
-            out.number(number);
-        });
     }
 
     public UntoldReleases untold() {
@@ -165,13 +148,8 @@ public final class PendingFunds implements Encodable {
 
     /** The leg's funds, if they are released and may lack their event. */
     private @Nullable Funds findUntold(String checkout, String seller) {
-        ShardHistory.Item item = untold.isEmpty() ? null : history.find(Funds.nameOf(checkout, seller));
-        if (item == null) {
-            return null;
-        }
-        Decoder record = item.value();
-        Funds funds = Funds.read(record);
-        return record.remaining() > 0 && record.number() > untold.toldUpTo() ? funds : null;
+        ShardHistory.Item item = untold.isEmpty() ? null : records.find(new LegId(checkout, seller));
+        return item != null && untold.has(item) ? Funds.in(item) : null;
     }
 
     /** The releases whose events must come before those of the refunds that these entries belong to. */
@@ -202,24 +180,18 @@ public final class PendingFunds implements Encodable {
     }
 
     public @Nullable Funds find(String checkout, String seller) {
-        ShardHistory.Item item = history.find(Funds.nameOf(checkout, seller));
-        return item == null ? null : Funds.read(item.value());
+        ShardHistory.Item item = records.find(new LegId(checkout, seller));
+        return item == null ? null : Funds.in(item);
     }
 
-    /** A {@link Trail#page} of the seller's legs that have something pending. */
-    public Reply pageOf(String seller, long from, int limit) {
-        return checkoutsOf(seller)
-                .page(
-                        from,
-                        limit,
-                        MAX_LEGS_READ,
-                        link -> requireNonNull(find(link.text(), seller)),
-                        funds -> funds.isPending() && funds.amount() > 0);
+    /** The seller's legs that have something pending, and then the {@link Positions} of the next page. */
+    public Reply pageOf(String seller, Positions from, int limit) {
+        return records.pageOf(seller, from, limit);
     }
 
-    /** The checkouts in which a seller's funds have been pending. */
-    private Trail checkoutsOf(String seller) {
-        return Trail.named(history, "f:" + seller);
+    /** The entries that only a sale leads to. */
+    public List<PlacedEntry> movesOf(Entry sale) {
+        return sale.deferral() == null ? List.of() : records.movesOf(new LegId(sale.checkout(), sale.seller()));
     }
 
     /** The legs that have yet to be released. */
@@ -235,10 +207,12 @@ public final class PendingFunds implements Encodable {
     @Override
     public void write(Encoder out) {
         deadlines.write(out.number(count));
+        records.write(out);
     }
 
     public void load(Decoder in) {
         count = in.number();
         deadlines.load(in);
+        records.load(in);
     }
 }

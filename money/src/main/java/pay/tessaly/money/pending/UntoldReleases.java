@@ -1,13 +1,9 @@
 package pay.tessaly.money.pending;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.List;
-import java.util.stream.LongStream;
+import java.util.function.ObjLongConsumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
@@ -18,52 +14,56 @@ import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /**
- * A ledger shard's releases that have yet to reach their checkouts' shards, which record their events. They are numbered from
- * 1 and queue in the history, so the state is two numbers however long a shard is down.
+ * A ledger shard's releases that have yet to reach their checkouts' shards, which record their events. They are all the releases
+ * in one stretch of the history, so the state is two numbers however long a shard is down.
  */
 public final class UntoldReleases implements Part {
     private final ShardHistory history;
-    private boolean isInUse;
-    private long last;
-    private long toldUpTo;
+    private long start;
+    private long end;
 
     UntoldReleases(ShardHistory history) {
         this.history = history;
     }
 
-    /** The only command: the releases up to this number have their events. */
+    /** The only command: the releases before this position have their events. */
     public static Encodable told(long upTo) {
         return PartTag.RELEASES.address(out -> out.number(upTo));
     }
 
-    /** Before that level, a release's own record on the ledger shard is its event. */
-    boolean isInUse() {
-        return isInUse;
-    }
-
-    /** Returns its number. */
-    long add(Funds released) {
-        history.append(Stored.UNTOLD_RELEASE, key(++last), released);
-        return last;
+    /** Takes a release that has just been appended. */
+    void add(long position) {
+        start = isEmpty() ? position : start;
+        end = history.end();
     }
 
     boolean isEmpty() {
-        return toldUpTo == last;
+        return start == end;
     }
 
+    boolean has(ShardHistory.Item item) {
+        return (item.kind() == Stored.RELEASE || item.kind() == Stored.BARE_RELEASE) && item.position() >= start;
+    }
+
+    /** The releases before this position have their events. */
     public long toldUpTo() {
-        return toldUpTo;
+        return start;
     }
 
-    public List<Funds> after(long number, int limit) {
-        return LongStream.rangeClosed(number + 1, Math.min(last, number + limit))
-                .mapToObj(each ->
-                        Funds.read(requireNonNull(history.find(key(each))).value()))
-                .toList();
-    }
-
-    private static String key(long number) {
-        return "!r:" + number;
+    /** Gives the releases among the next records, each with its position. Returns where to go on from. */
+    public long read(long from, int maxRecords, ObjLongConsumer<Funds> action) {
+        long[] next = {Math.max(from, start)};
+        int[] left = {maxRecords};
+        if (next[0] < end) {
+            history.scan(next[0], item -> {
+                if (has(item)) {
+                    action.accept(Funds.in(item), item.position());
+                }
+                next[0] = item.next();
+                return next[0] < end && --left[0] > 0;
+            });
+        }
+        return next[0];
     }
 
     @Override
@@ -73,24 +73,19 @@ public final class UntoldReleases implements Part {
 
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
-        toldUpTo = Math.clamp(command.number(), toldUpTo, last);
+        start = Math.clamp(command.number(), start, end);
         return Verdict.OK;
     }
 
     @Override
-    public void upgrade(FeatureLevel level) {
-        isInUse = level.atLeast(tag().since());
-    }
-
-    @Override
     public void write(Encoder out) {
-        out.number(last).number(toldUpTo);
+        out.number(start).number(end);
     }
 
     @Override
     public void load(Decoder section) {
-        last = section.number();
-        toldUpTo = section.number();
+        start = section.number();
+        end = section.number();
     }
 
     @Override

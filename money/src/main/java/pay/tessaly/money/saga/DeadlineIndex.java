@@ -1,7 +1,9 @@
 package pay.tessaly.money.saga;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import pay.tessaly.base.Decoder;
@@ -17,7 +19,15 @@ import pay.tessaly.base.ShardHistory;
 public final class DeadlineIndex implements Encodable {
     static final int PAGE_ENTRIES = 1024;
 
-    private record Deadline(long dueMs, long position) implements Encodable {
+    /** Sales that were posted close together fall due together, so a few pages are in use at a time. */
+    private static final int CACHED_PAGES = 32;
+
+    private record Deadline(long dueMs, long position) implements Encodable, Comparable<Deadline> {
+        @Override
+        public int compareTo(Deadline other) {
+            return dueMs != other.dueMs ? Long.compare(dueMs, other.dueMs) : Long.compare(position, other.position);
+        }
+
         @Override
         public void write(Encoder out) {
             out.number(dueMs).number(position);
@@ -32,23 +42,61 @@ public final class DeadlineIndex implements Encodable {
     private record Cursor(long dueMs, long page, int taken) {}
 
     private final ShardHistory history;
-    private final TreeSet<Deadline> unpaged =
-            new TreeSet<>(Comparator.comparingLong(Deadline::dueMs).thenComparingLong(Deadline::position));
+    private final PriorityQueue<Deadline> unpaged = new PriorityQueue<>();
     private final TreeSet<Cursor> cursors =
             new TreeSet<>(Comparator.comparingLong(Cursor::dueMs).thenComparingLong(Cursor::page));
+
+    /** By position, each page as times and positions in turn. */
+    private final Long2ObjectLinkedOpenHashMap<long[]> cached = new Long2ObjectLinkedOpenHashMap<>();
+
+    private boolean shortensPages;
 
     public DeadlineIndex(ShardHistory history) {
         this.history = history;
     }
 
+    /** From now on a page is written as differences. Since V0_5. */
+    public void shortenPages() {
+        shortensPages = true;
+    }
+
     public void add(long dueMs, long position) {
         unpaged.add(new Deadline(dueMs, position));
         if (unpaged.size() == PAGE_ENTRIES) {
-            long page =
-                    history.append(Stored.DEADLINES, ShardHistory.NO_KEY, out -> out.list(unpaged, Deadline::write));
-            cursors.add(new Cursor(unpaged.first().dueMs, page, 0));
+            List<Deadline> sorted = sorted();
+            long page = shortensPages
+                    ? history.append(Stored.SHORT_DEADLINES, ShardHistory.NO_KEY, out -> writeShort(sorted, out))
+                    : history.append(Stored.DEADLINES, ShardHistory.NO_KEY, out -> out.list(sorted, Deadline::write));
+            cursors.add(new Cursor(sorted.getFirst().dueMs, page, 0));
             unpaged.clear();
         }
+    }
+
+    private List<Deadline> sorted() {
+        return unpaged.stream().sorted().toList();
+    }
+
+    private static void writeShort(List<Deadline> page, Encoder out) {
+        long firstPosition = page.stream().mapToLong(Deadline::position).min().orElseThrow();
+        out.number(page.size()).number(firstPosition);
+        long lastMs = 0;
+        for (Deadline each : page) {
+            out.number(each.dueMs - lastMs).number(each.position - firstPosition);
+            lastMs = each.dueMs;
+        }
+    }
+
+    private long[] readPage(long position) {
+        ShardHistory.Item item = history.read(position);
+        Decoder in = item.value();
+        boolean isShort = item.kind() == Stored.SHORT_DEADLINES;
+        long[] page = new long[2 * in.count()];
+        long firstPosition = isShort ? in.number() : 0;
+        for (int at = 0; at < page.length; at += 2) {
+            page[at] = in.number() + (isShort && at > 0 ? page[at - 2] : 0);
+            page[at + 1] = in.number() + firstPosition;
+        }
+        return page;
     }
 
     public long size() {
@@ -61,7 +109,7 @@ public final class DeadlineIndex implements Encodable {
     /** The earliest deadline, or {@link Long#MAX_VALUE}. */
     public long nextDueMs() {
         return Math.min(
-                unpaged.isEmpty() ? Long.MAX_VALUE : unpaged.first().dueMs,
+                unpaged.isEmpty() ? Long.MAX_VALUE : unpaged.element().dueMs,
                 cursors.isEmpty() ? Long.MAX_VALUE : cursors.first().dueMs);
     }
 
@@ -72,27 +120,32 @@ public final class DeadlineIndex implements Encodable {
             if (!cursors.isEmpty() && cursors.first().dueMs == nextDueMs()) {
                 left -= takeFromPage(cursors.removeFirst(), nowMs, left, action);
             } else {
-                action.accept(unpaged.removeFirst().position);
+                action.accept(unpaged.remove().position);
                 left--;
             }
         }
     }
 
     private int takeFromPage(Cursor cursor, long nowMs, int limit, LongConsumer action) {
-        List<Deadline> page = history.read(cursor.page).value().list(Deadline::read);
+        long[] known = cached.remove(cursor.page);
+        long[] page = known != null ? known : readPage(cursor.page);
         int next = cursor.taken;
-        for (; next < page.size() && next - cursor.taken < limit && page.get(next).dueMs <= nowMs; next++) {
-            action.accept(page.get(next).position);
+        for (; 2 * next < page.length && next - cursor.taken < limit && page[2 * next] <= nowMs; next++) {
+            action.accept(page[2 * next + 1]);
         }
-        if (next < page.size()) {
-            cursors.add(new Cursor(page.get(next).dueMs, cursor.page, next));
+        if (2 * next < page.length) {
+            cursors.add(new Cursor(page[2 * next], cursor.page, next));
+            cached.put(cursor.page, page);
+            if (cached.size() > CACHED_PAGES) {
+                cached.removeFirst();
+            }
         }
         return next - cursor.taken;
     }
 
     @Override
     public void write(Encoder out) {
-        out.list(unpaged, Deadline::write)
+        out.list(sorted(), Deadline::write)
                 .list(
                         cursors,
                         (cursor, to) ->

@@ -26,7 +26,13 @@ public final class Stored {
     public static final int PENDING_FUNDS = 50;
     public static final int RELEASED_FUNDS = 51;
     public static final int TIME_MARK = 52;
-    public static final int UNTOLD_RELEASE = 53;
+    public static final int BARE_RELEASE = 53;
+    public static final int DEFERRED_SALE = 54;
+    public static final int DEFERRAL = 55;
+    public static final int RELEASE = 56;
+    public static final int RELEASE_EVENT = 57;
+    public static final int ENTRY_OF_UUID = 58;
+    public static final int SHORT_DEADLINES = 59;
     public static final int RESTATED = 60;
     public static final int FULL_REFUND = 61;
     public static final int SEARCH_PAGE = 62;

@@ -13,6 +13,7 @@ import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.pending.Positions;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -48,7 +49,7 @@ public sealed interface LedgerQuery extends Encodable {
     record FundsOf(String checkout, String seller) implements LedgerQuery {}
 
     /** Gives a page of the {@link Funds} that are pending. */
-    record PendingLegs(String seller, long from, int limit) implements LedgerQuery {}
+    record PendingLegs(String seller, Positions from, int limit) implements LedgerQuery {}
 
     /**
      * Gives an {@link AccountPage}.
@@ -71,7 +72,8 @@ public sealed interface LedgerQuery extends Encodable {
                 Statement page = Statement.of(journal.history(query.seller, query.currency), query);
                 yield page == null ? Verdict.BAD_CURSOR : Reply.of(page);
             }
-            case Sale query -> Reply.of(SaleSearch.step(journal.history(query.seller, query.currency), query));
+            case Sale query ->
+                Reply.of(SaleSearch.step(journal.history(query.seller, query.currency), query, ledger.pending()));
             case BesideSales(String checkout, long from, int limit) -> {
                 Trail trail = journal.besideSales(checkout);
                 yield trail.page(from, limit, link -> PlacedEntry.at(trail.history(), link.number()));
@@ -88,7 +90,7 @@ public sealed interface LedgerQuery extends Encodable {
                         ? Verdict.NOT_FOUND
                         : Reply.of(ledger.pending().show(funds));
             }
-            case PendingLegs(String seller, long from, int limit) ->
+            case PendingLegs(String seller, Positions from, int limit) ->
                 ledger.pending().pageOf(seller, from, limit);
             case Accounts query ->
                 Reply.of(AccountPage.search(journal.balances().inOrderOpened(), query));
@@ -126,8 +128,10 @@ public sealed interface LedgerQuery extends Encodable {
             case ClosedBefore() -> out.number(10);
             case FundsOf(String checkout, String seller) ->
                 out.number(30).text(checkout).text(seller);
-            case PendingLegs(String seller, long from, int limit) ->
-                out.number(31).text(seller).number(from).number(limit);
+            case PendingLegs(String seller, Positions from, int limit) -> {
+                from.write(out.number(31).text(seller));
+                out.number(limit);
+            }
             case Accounts(String currency, boolean onlyInDebt, int row, int limit) ->
                 out.number(32).text(currency).flag(onlyInDebt).number(row).number(limit);
             case RunPreview(int row, Terms terms) -> terms.write(out.number(33).number(row));
@@ -148,7 +152,7 @@ public sealed interface LedgerQuery extends Encodable {
             case 5 -> new TotalsAtEndOf(in.number());
             case 10 -> new ClosedBefore();
             case 30 -> new FundsOf(in.text(), in.text());
-            case 31 -> new PendingLegs(in.text(), in.number(), in.count());
+            case 31 -> new PendingLegs(in.text(), Positions.read(in), in.count());
             case 32 -> new Accounts(in.text(), in.flag(), in.count(), in.count());
             case 33 -> new RunPreview(in.count(), Terms.read(in));
             default -> throw MalformedException.unknown("ledger query", tag);

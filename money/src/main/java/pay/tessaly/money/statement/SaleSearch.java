@@ -9,18 +9,19 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.SellerHistory;
+import pay.tessaly.money.pending.PendingFunds;
 
 /**
  * One step of the search for a completed checkout's sale among a seller's entries. It widens both ways from the time of
  * completion until it finds the sale, so clocks that differ between shards cost time, never the answer.
  *
- * @param found the sale, or nothing
+ * @param found the sale and the entries that it leads to, or nothing
  */
 public record SaleSearch(List<PlacedEntry> found, Span searched, boolean isOver) implements Encodable {
     private static final int FIRST_STEP_ENTRIES = 128;
     private static final int MAX_STEP_ENTRIES = 512;
 
-    static SaleSearch step(SellerHistory history, LedgerQuery.Sale query) {
+    static SaleSearch step(SellerHistory history, LedgerQuery.Sale query, PendingFunds pending) {
         Span before = query.searched();
         if (before.equals(Span.UNSET)) {
             long start = history.roundedCountBefore(query.nearMs() + 1);
@@ -33,7 +34,10 @@ public record SaleSearch(List<PlacedEntry> found, Span searched, boolean isOver)
         if (sale.isEmpty()) {
             sale = find(history.newestFirst(before.to(), after.to()), query);
         }
-        return new SaleSearch(sale.stream().toList(), after, sale.isPresent() || after.size() == history.size());
+        List<PlacedEntry> found = sale.stream()
+                .flatMap(sold -> Stream.concat(Stream.of(sold), pending.movesOf(sold.entry()).stream()))
+                .toList();
+        return new SaleSearch(found, after, sale.isPresent() || after.size() == history.size());
     }
 
     private static Optional<PlacedEntry> find(Stream<PlacedEntry> entries, LedgerQuery.Sale query) {

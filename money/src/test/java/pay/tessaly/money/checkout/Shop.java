@@ -10,7 +10,8 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
-import pay.tessaly.money.journal.PostedEntry;
+import pay.tessaly.money.journal.EntryRecord;
+import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.ledger.Desk;
@@ -22,7 +23,6 @@ import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Outcome.Result;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
-import pay.tessaly.money.saga.Stored;
 
 /** A checkout shard and a ledger shard. Both go on from their binary form after every command. */
 final class Shop {
@@ -102,8 +102,8 @@ final class Shop {
         List<Entry> entries = new ArrayList<>();
         desk.scan(
                 0,
-                item -> item.kind() != Stored.JOURNAL_ENTRY
-                        || entries.add(PostedEntry.read(item.value()).entry()));
+                item -> !EntryRecord.isEntry(item)
+                        || entries.add(PlacedEntry.at(desk, item.position()).entry()));
         return entries;
     }
 

@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Balances;
@@ -21,6 +22,8 @@ import pay.tessaly.money.journal.JournalCheck;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.pending.FundsCheck;
 
+@ParameterizedClass
+@EnumSource(names = {"V0_3", "V0_5"})
 class PendingFundsTest {
     private static final Split LEG = new Split(1000, 100, 70);
     private static final long WEEK_MS = 7 * 86_400_000L;
@@ -30,9 +33,8 @@ class PendingFundsTest {
 
     private long posted;
 
-    @BeforeEach
-    void upgrade() {
-        desk.ledger().upgrade(FeatureLevel.V0_3);
+    PendingFundsTest(FeatureLevel level) {
+        desk.ledger().upgrade(level);
     }
 
     /** The leg earns its seller 830, and half of it 415. The ledger restarts after each step. */

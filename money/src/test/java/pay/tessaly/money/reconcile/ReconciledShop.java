@@ -16,7 +16,8 @@ import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.journal.Account;
-import pay.tessaly.money.journal.PostedEntry;
+import pay.tessaly.money.journal.EntryRecord;
+import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.ledger.Desk;
@@ -26,7 +27,6 @@ import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
-import pay.tessaly.money.saga.Stored;
 
 /** One checkout with the legs a and b, on a shard that is reconciled. It goes on from its image after every command. */
 final class ReconciledShop {
@@ -150,8 +150,8 @@ final class ReconciledShop {
         emptyOutbox();
         Map<String, Long> all = new TreeMap<>();
         ledger.scan(0, item -> {
-            if (item.kind() == Stored.JOURNAL_ENTRY) {
-                PostedEntry.read(item.value())
+            if (EntryRecord.isEntry(item)) {
+                PlacedEntry.at(ledger, item.position())
                         .entry()
                         .postings()
                         .forEach(each -> all.merge(each.accountName(), each.credit() - each.debit(), Long::sum));

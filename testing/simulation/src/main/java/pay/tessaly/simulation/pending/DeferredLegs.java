@@ -84,6 +84,24 @@ public final class DeferredLegs implements Scenario {
         requireSame("events", released, events, event -> event.path("data").toString());
         checkBalances(replay);
         checkPeriod(journal);
+        market.legs().stream()
+                .map(leg -> leg.checkout)
+                .distinct()
+                .forEach(checkout -> checkEntriesOf(checkout, journal));
+    }
+
+    private void checkEntriesOf(String checkout, List<JsonNode> journal) {
+        Reply listed = world.client().await("GET", "/v1/checkouts/" + checkout + "/entries", "");
+        if (listed.body().path("final").asBoolean(false)) {
+            requireSame(
+                    "entries of " + checkout,
+                    journal.stream()
+                            .filter(entry -> entry.path("checkout").asString("").equals(checkout))
+                            .map(JsonNode::toString)
+                            .toList(),
+                    listed.body().path("entries").valueStream().toList(),
+                    JsonNode::toString);
+        }
     }
 
     private Reply checkFunds(Replay.Share share) {

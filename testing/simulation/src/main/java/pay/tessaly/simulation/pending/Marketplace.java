@@ -1,9 +1,11 @@
 package pay.tessaly.simulation.pending;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import pay.tessaly.simulation.world.Reply;
@@ -54,7 +56,9 @@ final class Marketplace {
     }
 
     private void checkOut() {
-        String id = "c" + asked;
+        String id = asked % 2 == 0
+                ? "c" + asked
+                : UUID.nameUUIDFromBytes(("c" + asked).getBytes(UTF_8)).toString();
         int first = time.random().nextInt(SELLERS.size());
         List<Leg> cart = new ArrayList<>();
         for (int left = time.random().nextInt(1, 4); left > 0; left--) {

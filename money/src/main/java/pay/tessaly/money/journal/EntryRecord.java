@@ -1,0 +1,134 @@
+package pay.tessaly.money.journal;
+
+import java.util.UUID;
+import java.util.function.LongFunction;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * How one entry is stored. Below V0_5 each is {@link #WHOLE}. The other kinds leave out what their key, or the entry before them, says already.
+ *
+ * <pre>
+ * JOURNAL_ENTRY   the posted entry
+ * ENTRY_OF_UUID   the posted entry with no checkout | the checkout's UUID
+ * DEFERRED_SALE   bytes back to the seller's last such sale | the posted entry with no checkout or seller
+ * DEFERRAL        bytes back to its sale | amount
+ * RELEASE         time | bytes back | currency | amount | the funds' own fields
+ * </pre>
+ *
+ * @param key that of a {@link LegId}, or none
+ * @param tail what follows the entry
+ */
+public record EntryRecord(int kind, String key, Encodable tail) {
+    private static final Encodable NO_TAIL = _ -> {};
+
+    static final EntryRecord WHOLE = new EntryRecord(Stored.JOURNAL_ENTRY, ShardHistory.NO_KEY, NO_TAIL);
+
+    /** For the {@link EntryKind#FUNDS_DEFERRED} that is the next entry after a {@link #deferredSale}. */
+    public static final EntryRecord DEFERRAL = new EntryRecord(Stored.DEFERRAL, ShardHistory.NO_KEY, NO_TAIL);
+
+    public static EntryRecord deferredSale(String key) {
+        return new EntryRecord(Stored.DEFERRED_SALE, key, NO_TAIL);
+    }
+
+    public static EntryRecord release(String key, Encodable tail) {
+        return new EntryRecord(Stored.RELEASE, key, tail);
+    }
+
+    static EntryRecord shortestFor(Entry entry) {
+        UUID id = LegId.uuidOf(entry.checkout());
+        return id == null
+                ? WHOLE
+                : new EntryRecord(
+                        Stored.ENTRY_OF_UUID,
+                        ShardHistory.NO_KEY,
+                        out -> out.fixed64(id.getMostSignificantBits()).fixed64(id.getLeastSignificantBits()));
+    }
+
+    public static boolean isEntry(ShardHistory.Item item) {
+        return switch (item.kind()) {
+            case Stored.JOURNAL_ENTRY, Stored.ENTRY_OF_UUID, Stored.DEFERRED_SALE, Stored.DEFERRAL, Stored.RELEASE ->
+                true;
+            default -> false;
+        };
+    }
+
+    void write(PostedEntry posted, long backToDeferredSale, Encoder out) {
+        Entry entry = posted.entry();
+        switch (kind) {
+            case Stored.ENTRY_OF_UUID -> posted.of("", entry.seller()).write(out);
+            case Stored.DEFERRED_SALE -> posted.of("", "").write(out.number(backToDeferredSale));
+            case Stored.DEFERRAL ->
+                out.number(posted.backBytes()).number(entry.split().amount());
+            case Stored.RELEASE ->
+                out.number(posted.postedAtMs())
+                        .number(posted.backBytes())
+                        .text(entry.currency())
+                        .number(entry.split().amount());
+            default -> posted.write(out);
+        }
+        tail.write(out);
+    }
+
+    /** The position of the same accounts' deferred sale before this one, or 0. It leaves the record's value unread. */
+    public static long deferredSaleBefore(ShardHistory.Item sale) {
+        long backBytes = sale.value().fork().number();
+        return backBytes == 0 ? 0 : sale.position() - backBytes;
+    }
+
+    /**
+     * It leaves a release's tail to be read.
+     *
+     * @param sales gives the deferred sale at a position
+     */
+    public static PostedEntry read(ShardHistory.Item item, LongFunction<PostedEntry> sales) {
+        if (item.kind() != Stored.DEFERRAL) {
+            return read(item);
+        }
+        long backBytes = item.value().number();
+        PostedEntry sale = sales.apply(item.position() - backBytes);
+        Entry sold = sale.entry();
+        return new PostedEntry(
+                sale.postedAtMs(),
+                backBytes,
+                move(
+                        EntryKind.FUNDS_DEFERRED,
+                        new LegId(sold.checkout(), sold.seller()),
+                        sold.currency(),
+                        item.value().number()));
+    }
+
+    /** For any entry but a {@link #DEFERRAL}. */
+    public static PostedEntry read(ShardHistory.Item item) {
+        Decoder in = item.value();
+        return switch (item.kind()) {
+            case Stored.JOURNAL_ENTRY -> PostedEntry.read(in);
+            case Stored.ENTRY_OF_UUID -> {
+                PostedEntry posted = PostedEntry.read(in);
+                yield posted.of(
+                        new UUID(in.fixed64(), in.fixed64()).toString(),
+                        posted.entry().seller());
+            }
+            case Stored.DEFERRED_SALE -> {
+                LegId leg = LegId.inKey(item.key());
+                in.number();
+                yield PostedEntry.read(in).of(leg.checkout(), leg.seller());
+            }
+            case Stored.RELEASE ->
+                new PostedEntry(
+                        in.number(),
+                        in.number(),
+                        move(EntryKind.FUNDS_RELEASED, LegId.inKey(item.key()), in.text(), in.number()));
+            default -> throw MalformedException.unknown("entry's record", item.kind());
+        };
+    }
+
+    /** An entry that moves a leg's funds to or from the pending account. */
+    public static Entry move(EntryKind kind, LegId leg, String currency, long amount) {
+        return new Entry(kind, leg.seller(), currency, Split.whole(amount), leg.checkout(), "", "");
+    }
+}

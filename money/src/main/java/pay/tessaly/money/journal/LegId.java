@@ -1,0 +1,68 @@
+package pay.tessaly.money.journal;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.saga.Saga;
+
+/** Names one leg, in a key from which its record takes both ids. Most checkouts' ids are UUIDs, and those take 19 bytes in place of 37. */
+public record LegId(String checkout, String seller) {
+    private static final int UUID_CHARS = 36;
+
+    /** Keys are stored as UTF-8, so a character holds seven bits. */
+    private static final int BITS = 7;
+
+    private static final int CHARS_A_HALF = 9;
+
+    /** After the sign come the top bits of both halves, as a character that no id has, and then the halves. */
+    private static final int HALVES_AT = 2;
+
+    private static final int SELLER_AT = HALVES_AT + 2 * CHARS_A_HALF;
+
+    /** @param sign one that no id starts with */
+    public String key(char sign) {
+        UUID uuid = uuidOf(checkout);
+        if (uuid == null) {
+            return sign + Saga.key(checkout, seller);
+        }
+        long high = uuid.getMostSignificantBits();
+        long low = uuid.getLeastSignificantBits();
+        byte[] start = new byte[SELLER_AT];
+        start[0] = (byte) sign;
+        start[1] = (byte) ((high < 0 ? 2 : 0) | (low < 0 ? 1 : 0));
+        for (int i = 0; i < CHARS_A_HALF; i++) {
+            start[HALVES_AT + i] = (byte) ((high >>> (BITS * i)) & Byte.MAX_VALUE);
+            start[HALVES_AT + CHARS_A_HALF + i] = (byte) ((low >>> (BITS * i)) & Byte.MAX_VALUE);
+        }
+        return new String(start, ISO_8859_1).concat(seller);
+    }
+
+    public static LegId inKey(String key) {
+        long topBits = key.charAt(1);
+        if (topBits > 3) {
+            String checkout = Saga.ownerOf(key.substring(1));
+            return new LegId(checkout, key.substring(checkout.length() + 2));
+        }
+        long high = (topBits >> 1) << (Long.SIZE - 1);
+        long low = topBits << (Long.SIZE - 1);
+        for (int i = 0; i < CHARS_A_HALF; i++) {
+            high |= (long) key.charAt(HALVES_AT + i) << (BITS * i);
+            low |= (long) key.charAt(HALVES_AT + CHARS_A_HALF + i) << (BITS * i);
+        }
+        return new LegId(new UUID(high, low).toString(), key.substring(SELLER_AT));
+    }
+
+    /** Null unless {@link UUID#toString} gives this very id. {@link UUID#fromString} also takes other spellings, which are other ids. */
+    static @Nullable UUID uuidOf(String id) {
+        if (id.length() != UUID_CHARS || id.charAt(8) != '-') {
+            return null;
+        }
+        try {
+            UUID uuid = UUID.fromString(id);
+            return uuid.toString().equals(id) ? uuid : null;
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+    }
+}
