@@ -41,7 +41,8 @@ public final class Api {
 
     public Handler on(Reactor reactor, Meters meters, boolean accessLog) {
         RequestLog log = new RequestLog(meters, accessLog);
-        List<RequestLog.Counted> templates = routes.stream().map(log::count).toList();
+        RouteTree<RequestLog.Counted> templates = new RouteTree<>();
+        routes.forEach(route -> templates.add(route.path(), log.count(route)));
         Keyring keys = new Keyring(reactor.view(), adminKey);
         Wakefulness wakefulness = wakefulnesses.get(reactor.index());
         ReadBudget budget = budgets.get(reactor.index());
@@ -81,21 +82,20 @@ public final class Api {
         route.handler().accept(exchange);
     }
 
-    private static Route find(Exchange exchange, List<RequestLog.Counted> templates, Keyring keys) {
+    private static Route find(Exchange exchange, RouteTree<RequestLog.Counted> templates, Keyring keys) {
         String method = exchange.isRead() ? "GET" : exchange.request().method();
-        Set<String> allowed = Set.of();
-        for (RequestLog.Counted template : templates) {
-            if (exchange.target().matches(template.segments())) {
-                if (template.route().method().equals(method)) {
-                    exchange.routed(template);
-                    return template.route();
-                }
-                allowed = new TreeSet<>(allowed);
-                allowed.addAll(
-                        template.route().method().equals("GET")
-                                ? List.of("GET", "HEAD")
-                                : List.of(template.route().method()));
-            }
+        RequestLog.Counted found =
+                templates.find(exchange.target(), each -> each.route().method().equals(method));
+        if (found != null) {
+            exchange.routed(found);
+            return found.route();
+        }
+        Set<String> allowed = new TreeSet<>();
+        templates
+                .all(exchange.target())
+                .forEach(each -> allowed.add(each.route().method()));
+        if (allowed.contains("GET")) {
+            allowed.add("HEAD");
         }
         if (exchange.request().target().startsWith("/v1/")) {
             authenticate(exchange, keys, Route.Access.ADMIN);

@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Recognises a card number that was pasted by mistake. One number in ten has a valid check digit, so a number that stands
@@ -10,6 +11,10 @@ import java.util.regex.Pattern;
  */
 final class CardNumbers {
     private static final int MIN_DIGITS = 12;
+    private static final int DIGIT = 1;
+    private static final int LETTER = 2;
+    private static final int[] ASCII_SORTS =
+            IntStream.range(0, 128).map(CardNumbers::sortOf).toArray();
 
     /** Mastercard's range from 23 to 27 is also that of numbers which begin with a date. */
     private static final Pattern COMMON = Pattern.compile("3[47][0-9]{13}|(?=[0-9]{16}$)(?!2[3-7](0[1-9]|1[0-2])[0-3])"
@@ -58,7 +63,7 @@ final class CardNumbers {
     }
 
     private static boolean occursIn(String written, boolean isToken) {
-        if (!hasEnoughDigits(written)) {
+        if (written.length() < MIN_DIGITS || !hasEnoughDigits(written)) {
             return false;
         }
         String text = plain(written);
@@ -86,21 +91,22 @@ final class CardNumbers {
         });
     }
 
-    /** Nearly every checkout's ids and texts end here, so this allocates nothing. An escape's letters part no digits. */
+    /** Nearly every checkout's ids and texts end here. An escape's letters part no digits. */
     private static boolean hasEnoughDigits(String text) {
         int digits = 0;
         int escapeEnd = 0;
-        for (int i = 0; i < text.length() && digits < MIN_DIGITS; i++) {
-            int point = text.codePointAt(i);
-            if (Character.isDigit(point)) {
-                digits++;
-            } else if (point == '%' || point == '\\') {
-                escapeEnd = i + "%2C".length();
-            } else if (i >= escapeEnd && Character.isLetter(point)) {
-                digits = 0;
-            }
+        char[] characters = text.toCharArray();
+        for (int i = 0; i < characters.length && digits < MIN_DIGITS; i++) {
+            char next = characters[i];
+            int sort = next < ASCII_SORTS.length ? ASCII_SORTS[next] : sortOf(text.codePointAt(i));
+            escapeEnd = next == '%' || next == '\\' ? i + "%2C".length() : escapeEnd;
+            digits = i >= escapeEnd && sort == LETTER ? 0 : digits + (sort & DIGIT);
         }
         return digits >= MIN_DIGITS;
+    }
+
+    private static int sortOf(int point) {
+        return Character.isDigit(point) ? DIGIT : Character.isLetter(point) ? LETTER : 0;
     }
 
     /** With the digits of any script in ASCII, and one kind of space and of dash. */

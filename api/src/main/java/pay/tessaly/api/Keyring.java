@@ -12,7 +12,7 @@ import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.View;
 
-/** Recognises keys on one reactor, for one hash a request. Only hashes are compared, so the timing gives no key away. */
+/** Recognises keys on one reactor. It compares their hashes, or else all their bytes, so the timing gives no key away. */
 public final class Keyring {
     private static final String SCHEME = "Bearer ";
 
@@ -21,6 +21,10 @@ public final class Keyring {
     private final ByteBuffer rootHash;
     private final Map<ByteBuffer, ApiKey> byHash = new HashMap<>();
     private @Nullable Placement loadedFrom;
+    /** The last header that had a key. A connection's requests come together, so most need no hash. */
+    private byte[] lastHeader = {};
+
+    private @Nullable ApiKey lastKey;
 
     public Keyring(View view, String adminKey) {
         this.view = view;
@@ -30,18 +34,30 @@ public final class Keyring {
 
     /** The key in an Authorization header, or null if it is unknown or revoked. */
     public @Nullable ApiKey find(@Nullable String header) {
-        if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+        if (header == null) {
             return null;
         }
         Placement newest = view.settings().newest();
         if (newest != null && newest != loadedFrom) {
             load(newest);
         }
-        return byHash.get(hash(header.substring(SCHEME.length())));
+        byte[] presented = header.getBytes(UTF_8);
+        if (lastKey != null && MessageDigest.isEqual(presented, lastHeader)) {
+            return lastKey;
+        }
+        ApiKey key = header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+                ? byHash.get(hash(header.substring(SCHEME.length())))
+                : null;
+        if (key != null) {
+            lastHeader = presented;
+            lastKey = key;
+        }
+        return key;
     }
 
     private void load(Placement placement) {
         loadedFrom = placement;
+        lastKey = null;
         byHash.clear();
         for (ApiKey key : ApiKey.all(placement.settings())) {
             if (key.state() != ApiKey.State.REVOKED) {

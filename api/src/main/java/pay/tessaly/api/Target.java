@@ -1,6 +1,7 @@
 package pay.tessaly.api;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -9,33 +10,57 @@ import org.jspecify.annotations.Nullable;
 
 /** A request's path and query. */
 public final class Target {
+    private static final int USUAL_SEGMENTS = 4;
+
     private final String raw;
-    private final String[] segments;
+    /** Where each segment of the path ends. */
+    private final int[] ends;
+
     private @Nullable Map<String, List<String>> parameters;
+    /** The segment that was decoded last. A call asks for its id several times. */
+    private String decodedSegment = "";
+
+    private int decodedNumber = -1;
 
     Target(String raw) {
         this.raw = raw;
         int query = raw.indexOf('?');
-        segments = (query < 0 ? raw : raw.substring(0, query)).split("/", -1);
+        int pathEnd = query < 0 ? raw.length() : query;
+        int[] found = new int[USUAL_SEGMENTS];
+        int count = 0;
+        for (int end = -1; end < pathEnd; found[count++] = end) {
+            int slash = raw.indexOf('/', end + 1);
+            end = slash < 0 ? pathEnd : Math.min(slash, pathEnd);
+            found = count < found.length ? found : Arrays.copyOf(found, 2 * count);
+        }
+        ends = count == found.length ? found : Arrays.copyOf(found, count);
         parameters = query < 0 ? Map.of() : null;
     }
 
-    /** Whether the path is this pattern's, in which a segment in braces stands for any. */
-    boolean matches(String[] pattern) {
-        boolean matches = pattern.length == segments.length;
-        for (int i = segments.length - 1; matches && i >= 0; i--) {
-            matches = pattern[i].startsWith("{") || pattern[i].equals(segments[i]);
-        }
-        return matches;
+    int segmentCount() {
+        return ends.length;
+    }
+
+    /** Without decoding it. */
+    boolean segmentIs(int number, String text) {
+        return ends[number] - start(number) == text.length() && raw.startsWith(text, start(number));
     }
 
     /** The first segment, such as {@code v1}, is number 1. */
     public String segment(int number) {
-        return decoded(() -> QueryStringDecoder.decodeComponent(segments[number]));
+        if (number != decodedNumber) {
+            decodedSegment = decoded(() -> QueryStringDecoder.decodeComponent(rawSegment(number)));
+            decodedNumber = number;
+        }
+        return decodedSegment;
     }
 
     String rawSegment(int number) {
-        return segments[number];
+        return raw.substring(start(number), ends[number]);
+    }
+
+    private int start(int number) {
+        return number == 0 ? 0 : ends[number - 1] + 1;
     }
 
     public @Nullable String parameter(String name) {
@@ -45,6 +70,9 @@ public final class Target {
 
     /** Refuses a parameter that the call would ignore: one that it doesn't take, or a second value. */
     public void requireOnly(Set<String> known) {
+        if (parameters().isEmpty()) {
+            return;
+        }
         parameters().forEach((name, values) -> {
             if (!known.contains(name)) {
                 throw Problem.unknown(name, "query parameter");

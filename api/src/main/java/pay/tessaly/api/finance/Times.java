@@ -2,10 +2,7 @@ package pay.tessaly.api.finance;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Target;
 import pay.tessaly.money.statement.Span;
@@ -13,10 +10,6 @@ import pay.tessaly.money.statement.Span;
 /** Dates and times in requests. A date is a day in UTC. */
 public final class Times {
     private static final String DAY = "[0-9]{4}-[0-9]{2}-[0-9]{2}";
-
-    /** RFC 3339 allows a space for the T. A plus that wasn't escaped in a query has become one too. */
-    private static final Pattern TIME = Pattern.compile("(?i)(?<day>" + DAY + ")[T ]"
-            + "(?<time>[0-9]{2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]{0,9})?)?)(?<offset>Z|[-+ ][0-9]{2}(:?[0-9]{2}){0,2})?");
 
     private Times() {}
 
@@ -67,19 +60,15 @@ public final class Times {
 
     /** Entries have whole milliseconds, so a time between two of them belongs to the later. */
     public static long timeMs(String field, String text, String wanted) {
-        Matcher parts = TIME.matcher(text);
-        if (!parts.matches()) {
+        WrittenTime time = WrittenTime.parse(text);
+        if (time == null) {
             throw Problem.invalid(field, "must be " + wanted);
         }
-        if (parts.group("offset") == null) {
+        if (!time.hasOffset()) {
             throw Problem.invalid(field, "needs Z or an offset from UTC at its end, as in 2026-12-31T09:30:00+01:00");
         }
         try {
-            return LocalDateTime.parse(parts.group("day") + 'T' + parts.group("time"))
-                    .toInstant(ZoneOffset.of(
-                            parts.group("offset").replace(' ', '+').replace('z', 'Z')))
-                    .plusNanos(999_999)
-                    .toEpochMilli();
+            return time.toInstant().plusNanos(999_999).toEpochMilli();
         } catch (DateTimeException _) {
             throw Problem.invalid(field, "has a day, a time of day or an offset that doesn't exist");
         }
