@@ -151,6 +151,7 @@ public final class Node {
         Loop first = reactors.getFirst().loop();
         first.execute(lineage::start);
         first.execute(membership::start);
+        network.onClosed(this::onConnectionClosed);
         slowness.start();
         first.execute(() -> first.every(UPKEEP_MS, () -> {
             checkDisk();
@@ -236,6 +237,12 @@ public final class Node {
         } catch (MalformedException wrong) {
             Malformed.dropped("a packet from " + from, wrong);
         }
+    }
+
+    /** Takes a hint that the peer has died, on any thread. */
+    public void onConnectionClosed(String address) {
+        reactors.forEach(reactor ->
+                reactor.loop().execute(() -> replicas.get(reactor.index()).onConnectionClosed(address)));
     }
 
     private void sort(String from, byte[] packet) {

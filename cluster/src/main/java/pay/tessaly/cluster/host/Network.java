@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.host;
 
+import java.util.function.Consumer;
+
 /** Carries packets to other nodes. It may lose, delay or reorder them, but never alters or repeats one. */
 @FunctionalInterface
 public interface Network {
@@ -8,4 +10,7 @@ public interface Network {
 
     /** Called on the loop with this number. */
     void send(int loop, String address, byte[] packet);
+
+    /** The listener gets a peer's address, on any thread, whenever the connection that was in use for it closes. */
+    default void onClosed(Consumer<String> listener) {}
 }

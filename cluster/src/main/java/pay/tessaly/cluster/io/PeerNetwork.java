@@ -126,7 +126,7 @@ public final class PeerNetwork implements Network {
         requiredLevel = level;
     }
 
-    /** The listener gets a peer's address, on any loop, whenever the connection that was in use for it closes. */
+    @Override
     public void onClosed(Consumer<String> listener) {
         onClosed = listener;
     }

@@ -64,7 +64,7 @@ public final class Ambush implements Scenario {
 
     private void strike(Machine leader, Machine follower, List<Machine> assignments) {
         Machine any = time.any(assignments);
-        switch (time.random().nextInt(10)) {
+        switch (time.random().nextInt(11)) {
             case 0, 1 -> cut(leader, follower);
             case 2 -> cut(any, time.any(assignments));
             case 3 -> slow(any, time.any(assignments));
@@ -81,6 +81,11 @@ public final class Ambush implements Scenario {
                     leader.node().leave();
                     cures.add(() -> restart(leader, Machine::kill));
                 }
+            }
+            case 9 -> {
+                time.trace(() -> "FAULT " + leader + "'s connections are reset, and it lives on");
+                leader.resetConnections();
+                assignments.stream().filter(other -> other != leader).forEach(other -> cut(leader, other));
             }
             default -> {
                 if (!cures.isEmpty()) {

@@ -16,6 +16,7 @@ public enum Fault {
     ISOLATION,
     ONE_WAY_CUT,
     CUT_LINK,
+    RESET_CONNECTIONS,
     LOSSY_NETWORK,
     SLOW_NETWORK,
     CLOCK_JUMP,

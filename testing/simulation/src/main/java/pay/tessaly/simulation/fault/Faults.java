@@ -96,6 +96,10 @@ public final class Faults implements Scenario {
                 Set<Machine> other = Set.of(world.anyMachine());
                 yield time.chance(0.5) ? cut(one, other) : both(cut(one, other), cut(other, one));
             }
+            case RESET_CONNECTIONS -> {
+                victim.resetConnections();
+                yield time.chance(0.5) ? both(cut(one, all), cut(all, one)) : () -> {};
+            }
             case LOSSY_NETWORK ->
                 trouble(time.chance(0.5) ? one : all, all, time.random().nextDouble(0.6), 0);
             case SLOW_NETWORK -> trouble(time.chance(0.5) ? one : all, all, 0, time.between(20, 5000));

@@ -222,13 +222,29 @@ public final class Machine {
         wrapper = watcher;
     }
 
-    /** Ends the process. What it wrote stays in the page cache. */
+    /** Ends the process. What it wrote stays in the page cache, and the kernel closes its connections. */
     public void kill() {
+        resetConnections();
         process.die();
     }
 
+    /** Its peers see their connections close, though it may live on, as behind a proxy. */
+    public void resetConnections() {
+        if (isUp()) {
+            world.machines().stream()
+                    .filter(peer -> peer != this)
+                    .forEach(peer -> world.wires().reset(this, peer));
+        }
+    }
+
+    void noticeReset(Machine peer) {
+        if (isUp()) {
+            node().onConnectionClosed(peer.address());
+        }
+    }
+
     public void cutPower() {
-        kill();
+        process.die();
         disk.losePower();
     }
 

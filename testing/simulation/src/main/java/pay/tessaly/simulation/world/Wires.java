@@ -94,7 +94,15 @@ public final class Wires {
         if (forged.length > 0) {
             time.afterUs(1, () -> to.receive(from, forged));
         }
-        Runnable arrival = () -> to.receive(from, packet);
+        carry(from, to, () -> to.receive(from, packet));
+    }
+
+    /** Their connection is closed from this side, by its kernel or by a proxy. That news travels like a packet. */
+    public void reset(Machine from, Machine to) {
+        carry(from, to, () -> to.noticeReset(from));
+    }
+
+    private void carry(Machine from, Machine to, Runnable arrival) {
         long delayMs = 0;
         for (Active active : troubles) {
             Trouble trouble = active.trouble;
