@@ -116,7 +116,7 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/tpay}
             - {name: tls, mountPath: /etc/tpay/tls, readOnly: true}
-            # RocksDB and Netty unpack their native libraries here.
+            # Netty and Zstandard unpack their native libraries here.
             - {name: tmp, mountPath: /tmp}
       volumes:
         - name: tls

@@ -189,7 +189,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         LockSupport.parkNanos(LINGER_NS);
         running.http.drain(DRAIN);
-        // The C++ runtime's exit handlers would free RocksDB under the threads that still use it.
+        // A clean stop exits with 0, where the JVM would report the signal.
         Runtime.getRuntime().halt(0);
     }
 }

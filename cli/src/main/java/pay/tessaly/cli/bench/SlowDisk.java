@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import pay.tessaly.cli.local.Tools;
 
-/** Delays a node's syncs from outside it, RocksDB's too, with a library that it is started with. It needs {@code cc}. */
+/** Delays a node's syncs from outside it, with a library that it is started with. It needs {@code cc}. */
 record SlowDisk(Path folder) {
     /** Builds the library, and returns the variables that load it. */
     Map<String, String> install(Duration delay) throws IOException {

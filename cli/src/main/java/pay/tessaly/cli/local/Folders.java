@@ -18,15 +18,9 @@ public final class Folders {
         }
     }
 
-    /** RocksDB's tables are most of the data and are never rewritten, so they are linked to keep the copy short. */
     static void copy(Path from, Path to) throws IOException {
         for (Path source : parentsFirst(from)) {
-            Path target = to.resolve(from.relativize(source));
-            if (source.toString().endsWith(".sst")) {
-                Files.createLink(target, source);
-            } else {
-                Files.copy(source, target);
-            }
+            Files.copy(source, to.resolve(from.relativize(source)));
         }
     }
 

@@ -1,2 +1,2 @@
-/** The real machine under a node: Netty loops and sockets, files, and RocksDB. */
+/** The real machine under a node: Netty loops, sockets and files. */
 package pay.tessaly.cluster.io;

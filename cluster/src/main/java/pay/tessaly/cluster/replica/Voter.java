@@ -178,8 +178,11 @@ final class Voter implements Consensus.Owner {
         if (shared.departure().hasBegun()) {
             prepareToStop();
         }
-        if (batcher != null && consensus != null) {
+        if (batcher != null) {
+            // A duty that meets damage stops the replica there and then.
             batcher.tick();
+        }
+        if (batcher != null && consensus != null) {
             considerMarking(batcher, consensus);
             considerHandingOver(batcher, consensus);
             if (needsShortDisk()) {

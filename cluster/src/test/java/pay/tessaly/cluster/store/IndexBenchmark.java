@@ -63,7 +63,7 @@ final class IndexBenchmark {
                         addUs / count,
                         oldUs / OLD_LOOK_UPS,
                         mib("RssAnon"),
-                        mib("RssFile"));
+                        mib("RssFile") + mib("RssShmem"));
                 findUs = 0;
                 addUs = 0;
             }
