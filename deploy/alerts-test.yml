@@ -89,6 +89,19 @@ tests:
         eval_time: 123m
         exp_samples:
           - {labels: '{alertname="ArchiveBehind"}', value: 1}
+  - name: a trailing archive refuses no payment, and pages when its last cut is old
+    interval: 15s
+    input_series:
+      - {series: 'tpay_archive_on{instance="n1"}', values: '1+0x60'}
+      - {series: 'tpay_archive_lag_seconds{instance="n1"}', values: '0.1+0x20 15+15x40'}
+      - {series: 'tpay_archive_cut_age_seconds{instance="n1"}', values: '2.5+0x20 15+15x40'}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 4m
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="ArchiveTrailsFar"}', value: 1}
   - name: a counter whose first sample is above zero raises its alert
     interval: 1m
     input_series:

@@ -201,13 +201,22 @@ groups:
           runbook: docs/runbook.md#certificateexpiring
 
       - alert: ArchiveBehind
-        expr: 'max(tpay_archive_lag_seconds and on (instance) tpay_archive_on == 1) > 2'
+        expr: 'max(tpay_archive_lag_seconds and on (instance) tpay_archive_on == 1) > 2 unless max(tpay_archive_cut_age_seconds)'
         for: 15s
         labels:
           severity: page
         annotations:
           summary: 'Payments are refused, since the archive is {{ $value | humanizeDuration }} behind'
           runbook: docs/runbook.md#archivebehind
+
+      - alert: ArchiveTrailsFar
+        expr: 'max(tpay_archive_cut_age_seconds) > 10'
+        for: 1m
+        labels:
+          severity: page
+        annotations:
+          summary: 'A restore would lose the last {{ $value | humanizeDuration }}, or more'
+          runbook: docs/runbook.md#archivetrailsfar
 
       - alert: ArchiveNotOn
         expr: 'min(tpay_archive_on) == 0'

@@ -12,7 +12,8 @@ Drills:
   one-ledger    one ledger shard takes the whole sale on 3 nodes of its own, and its leader's CPU is noted
   two-down      one of 3 nodes restarts while another is dead, which comes back 15 s later
   two-lost      two of 5 nodes with five replicas are killed and their disks deleted, and two new nodes take their place
-  take-over     all 3 nodes are killed and their disks deleted, and the cluster is restored from its archive, in a folder
+  take-over     all 3 nodes are killed and their disks deleted, and the cluster is restored from its archive
+  trailing      all 3 nodes are killed, and what a restore of their trailing archive would lose is noted. They then start again
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
   holds         the sale alone, then beside HOLDS open holds (placed at FILL_RATE), where a node is killed
@@ -20,7 +21,7 @@ Drills:
   rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped.
                 The first three share one copy by hard links. LARGE_ORDERS=1 fills it with orders of 3.7 KB, which is much quicker
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
-  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, OUTAGE_S, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
+  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, OUTAGE_S, BUCKET (for the archive), INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
 drill=${1//-/_} RATE=$2
 : "${NODES:=3}" "${ZONES:=3}" "${CORES:=1}" "${FIRST_CPU:=0}" "${NODE_CPUS:=24}" "${TOOL_CPUS:=24-31}" "${PORT:=7000}"
@@ -328,13 +329,13 @@ has_no_holds() { (($(gauge parked_holds) == 0)); }
 
 drill_take_over() {
   mkdir "$folder/archive"
-  INIT_FLAGS="${INIT_FLAGS:-} --archive $folder/archive" found_cluster 3
+  INIT_FLAGS="${INIT_FLAGS:-} --archive ${BUCKET:-$folder/archive}" found_cluster 3
   start_sale $((WARM_S + OUTAGE_S + HOLD_S)) $((WARM_S + OUTAGE_S)) 1 2 3
   at "$WARM_S"
   stop_nodes KILL 1 2 3
   note "all are killed, with $(history_mb 1) MB of history and $(du -sm "$folder/archive" | cut -f 1) MiB in the archive"
   rm -r "$folder"/n{1,2,3}
-  "$tpay" restore "$folder/archive" --into "$folder/restored" --take-over 2>&1 |
+  "$tpay" restore "${BUCKET:-$folder/archive}" --into "$folder/restored" --take-over 2>&1 |
     while read -r line; do [[ $line != *Sealing* ]] || note "replayed"; echo "$line"; done >"$folder/restore.log"
   note "restored"
   mv "$folder"/restored/* "$folder"
@@ -346,6 +347,21 @@ drill_take_over() {
   require_load
   # Nothing is accepted during the outage, so only the audit counts. Orders that were never answered may leave holds.
   report || jq -e '.partial_because == [] and (.broken_promises | del(.stray_hold)) == {}' "$folder/report.json" >/dev/null
+  exit
+}
+
+drill_trailing() {
+  INIT_FLAGS="${INIT_FLAGS:-} --archive ${BUCKET:-$folder/archive} --trailing" found_cluster 3
+  start_sale $((WARM_S + HOLD_S)) $((WARM_S + HOLD_S)) 1 2 3
+  at "$WARM_S"
+  local killed_ms cut
+  killed_ms=$(now_ms)
+  stop_nodes KILL 1 2 3
+  cut=$("$tpay" restore "${BUCKET:-$folder/archive}" --into "$folder/restored" | grep -oP 'came after \K.*Z')
+  note "a restore loses $((killed_ms - $(date -d "$cut" +%s%3N))) ms"
+  start_nodes 1 2 3
+  # Nothing is accepted during the outage, so only the audit counts.
+  report || jq -e .audit_clean "$folder/report.json" >/dev/null
   exit
 }
 

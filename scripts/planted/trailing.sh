@@ -10,5 +10,6 @@ plant gates-open-before-uploads-end trailing-stories placement/ArchiveSetting 'e
 plant payout-before-the-record trailing-stories gateway/CallGate 'gate.whenRecorded(' 'gate.whenArchived('
 plant refund-taken-before-the-record trailing-stories shard/Intake 'archive.stage().isSwitchUnrecorded()' false
 plant switch-waits-for-a-dead-node trailing-stories control/ArchiveStatus 'nodesLeft.isEmpty() || shardsLeft.isEmpty()' 'nodesLeft.isEmpty()'
-plant promote-reads-no-feed trailing-stories backup/UnarchivedPayments 'standing.lagMs() > askedForMs' false
+plant promote-ignores-the-feed trailing-stories backup/UnarchivedPayments 'anyMatch(Decoder::flag)' 'anyMatch(_ -> false)'
+plant promote-misses-a-capture trailing-stories reconcile/Reconciler 'matching.onOpenSaga(unarchived::notice);' ''
 plant recovery-keeps-old-duties trailing-stories part/ShardLeader 'beganAsStandby = leader.gate().isStandby();' ''

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import pay.tessaly.cli.local.AdminClient;
+import pay.tessaly.cli.local.Folders;
 import pay.tessaly.cli.local.Founding;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalNode;
@@ -81,6 +82,22 @@ final class SmallCluster implements AutoCloseable {
 
     void awaitReady(int node) throws Exception {
         await("n" + node + " is ready", () -> api(node).get("/readyz").isOk());
+    }
+
+    void killNodes() {
+        processes.nodes().forEach(node -> node.process().kill());
+    }
+
+    /** Starts the killed nodes on the folders that a restore has made. */
+    void restartOn(Path restored) throws Exception {
+        for (LocalNode node : processes.nodes()) {
+            Folders.delete(node.data());
+            Files.move(restored.resolve(node.name()), node.data());
+            node.process().start();
+        }
+        for (int node = 1; node <= 3; node++) {
+            awaitReady(node);
+        }
     }
 
     /** The node's replicas, without the directory's. */

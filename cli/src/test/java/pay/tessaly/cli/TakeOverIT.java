@@ -2,7 +2,6 @@ package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,8 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.cli.local.AdminClient;
-import pay.tessaly.cli.local.Folders;
-import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.gatewaysimulator.GatewayControl;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -77,15 +74,8 @@ class TakeOverIT {
             assertThat(folder.resolve("new.cache")).doesNotExist();
             assertThat(tpay(1, "restore", archive, "--into=new")).contains("must be a new or empty folder");
 
-            for (LocalNode node : cluster.processes.nodes()) {
-                node.process().kill();
-                Folders.delete(node.data());
-                Files.move(folder.resolve("new").resolve(node.name()), node.data());
-                node.process().start();
-            }
-            for (int node = 1; node <= 3; node++) {
-                cluster.awaitReady(node);
-            }
+            cluster.killNodes();
+            cluster.restartOn(folder.resolve("new"));
             assertThat(cluster.checkOut(1, "early", "").detail()).contains("tpay promote");
             assertThat(tpay(0, "promote")).contains("is the live one");
             assertEachIsChargedOnce(cluster);

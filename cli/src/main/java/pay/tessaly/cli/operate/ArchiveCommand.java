@@ -39,7 +39,8 @@ public final class ArchiveCommand extends RemoteCommand {
             name = "trail",
             description = {
                 "Stop waiting for the archive, even while its store is down.",
-                "A restore then loses the last seconds, or all since the store failed."
+                "A restore then loses the last seconds, or all since the store failed.",
+                "If it is down, first make sure that nobody has taken the cluster over from it."
             })
     int trail() throws InterruptedException {
         ArchiveReport report = enabling().setWaiting(false);

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.backup;
 
+import static java.util.Objects.requireNonNull;
 import static pay.tessaly.simulation.backup.Promotion.expect;
 
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.restore.ArchiveOperator;
@@ -138,11 +140,23 @@ public final class TrailingStories implements Scenario {
         String next = new Names(operator.liveClusterId()).epoch(2).root();
         Runnable mend = store.refuseWrites(name -> name.startsWith(next));
         keepSelling();
+        time.repeat(1, () -> isSelling, this::checkNoGateOpensBesideOldUploads);
         switchTo(false, "open");
         time.passMs(2000);
         loseAll();
         mend.run();
         expect(operator.tryToPromote(), "stage", "replaying");
+    }
+
+    private void checkNoGateOpensBesideOldUploads() {
+        List<ArchiveSetting.Stage> stages = world.machines().stream()
+                .map(machine -> requireNonNull(
+                                ArchiveSetting.of(machine.node().view().newest()))
+                        .stage())
+                .toList();
+        if (stages.contains(ArchiveSetting.Stage.ON) && stages.contains(ArchiveSetting.Stage.OPEN)) {
+            time.fail("a node has opened its gates while another adds to the complete epoch", null);
+        }
     }
 
     private void aRestoreLosesOnlyTheLastSeconds() {

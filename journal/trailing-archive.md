@@ -1,0 +1,38 @@
+# An archive that nobody waits for
+
+## The problem
+
+[The gate](archive-gate.md) puts two writes of the store into each checkout. With a delay like a cloud bucket's, a prototype added 185 ms at the median and 525 at p99. It also stops all payments with the store.
+Without the gate the store holds no state that the cluster was ever in: in the prototype, 15 of 36 pairs of a checkout shard and a ledger shard disagreed.
+
+## Finding a cut
+
+| Option | Verdict |
+| --- | --- |
+| Cut every log at one time of day | Not built. A wrong clock would make a ledger swallow entries |
+| Let the restore search for the newest point at which each outbox and ledger agree | Not built. It loses least, but that pair isn't the only one: the first ledger shard and a split's child rest on others too. A change of leader also leaves a hole in a shard's log, and the running cluster wouldn't know which bases the search needs, or how much would be lost |
+| Shut all gates for a moment, and note the entries | Not built. Every second would have a pause as long as the slowest node |
+| **Ask the leaders for their entries in a backup's order, and store that list** | Built |
+
+The questions are ordinary reads, so their order needs no clock. Each is answered once its entry is stored, so a cut never names what the store lacks. A backup holds the outboxes meanwhile. A cut instead notes an earlier entry of each shard too,
+and the restore posts what the outbox drops between the two, as [a drill](restoring-the-archive.md#a-drill-of-a-running-cluster) already did. So the restore gained no second way of reading, and the result is a backup, which [the recovery](recovery.md) knows.
+
+The price is that one shard without a leader holds every cut back, and the deletion of old logs with it. A cut is also spoiled if any shard changes its leader within about a second, which is untested on thousands of shards.
+
+## Switching while the store is down
+
+The store then holds a complete archive, and must stay restorable if it returns a moment before the cluster is lost. If the gates simply opened, a node that had yet to hear would upload entries that rest on ones which were never stored.
+So the switch starts a new epoch, and has a stage in which uploads have ended and the gates are still shut. Letting the new epoch's uploads run in that stage would avoid its pause, but has the same fault when the store is well.
+The stage doesn't wait for a dead member once every shard has a leader that follows it. A member that then leads with settings from before the switch could still spoil the old epoch. A restore would refuse it, until the new one has a cut.
+
+## A promotion that finds more than the archive has
+
+The standby's own reconciliation is the witness, and its breaks get a series of their own, so old ones don't count.
+
+- **A wrong guess: that every lost payment makes a break.** The capture of a hold doesn't, since its row waits for the open checkout. The standby now notes a waiting capture that nobody had asked for.
+- **Another: that every row which the books lack is lost.** A feed's duplicates sent 4 of 8 seeds of `take-over-books` into a recovery that they didn't need. Only rows with no record at all count now.
+- **Leaders looked for a recovery only as they began.** Giving every standby one would have changed how a complete restore inherits its calls. Instead a promotion ends each leader's duties, and starts them again at a log entry, as a split does.
+
+So every promotion now depends on the gateways' feeds, unless the operator decides.
+
+[The manual](../docs/archive.md#what-it-costs) has the measurements, and `scripts/planted/trailing.sh` the planted bugs.
