@@ -143,7 +143,9 @@ record Bench(
         LoadRun load = new LoadRun(
                 workload,
                 base,
-                conditions.clientUrls(cluster),
+                conditions.clientUrls(cluster).stream()
+                        .filter(url -> instruments.stream().noneMatch(each -> each.keepsClientsOff(url, cluster)))
+                        .toList(),
                 List.of(cluster.gatewayUrl()),
                 secrets.adminKey(),
                 secrets.gatewayKey());

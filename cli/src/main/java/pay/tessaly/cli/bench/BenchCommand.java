@@ -81,6 +81,13 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean ramp;
 
     @Option(
+            names = "--disrupt",
+            paramLabel = "KIND",
+            description =
+                    "Time a crash, a freeze or restarts of each node in turn, at a steady --base. KIND is crash, freeze or restarts.")
+    private Disruption.@Nullable Kind disruption;
+
+    @Option(
             names = "--stages",
             paramLabel = "OUT",
             description =
@@ -103,12 +110,20 @@ public final class BenchCommand implements Callable<Integer> {
             workload = rising.workload();
             instruments.add(rising);
         }
+        if (disruption != null) {
+            if (ramp || stacks != null) {
+                throw CommandFailure.misuse("--disrupt can't be used with --ramp or --stages");
+            }
+            Disruption timed = new Disruption(disruption, workload);
+            workload = timed.workload();
+            instruments.add(timed);
+        }
         if (stacks != null) {
             prepare("--stages", stacks);
             instruments.add(new StageProfiler(workload, stacks));
         }
         if (!instruments.isEmpty() && !workload.nodeFaults().isEmpty()) {
-            throw CommandFailure.misuse("--ramp and --stages need a workload without node faults");
+            throw CommandFailure.misuse("--ramp, --stages and --disrupt need a workload without node faults");
         }
         Bench bench = new Bench(
                 workload,

@@ -2,6 +2,7 @@ package pay.tessaly.cli.bench;
 
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.URI;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.load.LoadRun;
 import pay.tessaly.load.report.Report;
@@ -11,6 +12,10 @@ interface Instrument {
     /** A record, whose components become fields of the JSON report. */
     interface Reading {
         void print(PrintStream out);
+    }
+
+    default boolean keepsClientsOff(URI node, LocalCluster cluster) {
+        return false;
     }
 
     /** Called just before the first arrival. */
