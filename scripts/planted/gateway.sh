@@ -33,7 +33,7 @@ plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
-plant believe-any-answer broken-bounds gateway/HttpAnswers 'operation.fingerprint() == fingerprint ?' 'true ?'
+plant believe-any-answer broken-bounds gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
 plant trust-search-lag crashed-proofs gateway/CallSafety 'else if (needsLongProof)' 'else if (false)'
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true

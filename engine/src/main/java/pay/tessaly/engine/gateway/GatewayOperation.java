@@ -1,10 +1,8 @@
 package pay.tessaly.engine.gateway;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.JsonValue;
@@ -166,36 +164,9 @@ public record GatewayOperation(
         return OperationRef.Kind.ALL.stream().anyMatch(kind -> typeOf(kind).equals(type));
     }
 
-    /**
-     * Stands for its type, reference, amount, currency and parent, so that a call need keep nothing else while it waits
-     * for its answer. Two that differ in any of these collide once in 2^64. Nodes exchange it, so it can never change.
-     */
+    /** See {@link Fingerprint#SHARED}. */
     public long fingerprint() {
-        return fingerprint(type, reference, amount, currency.toUpperCase(Locale.ROOT), parent);
-    }
-
-    /** That of the operation which this call makes. */
-    static long fingerprint(GatewayCall call, String reference) {
-        OperationRef.Kind kind = call.ref().kind();
-        return fingerprint(
-                typeOf(kind),
-                reference,
-                kind == OperationRef.Kind.VOID ? 0 : call.amount(),
-                call.currency(),
-                kind == OperationRef.Kind.AUTHORIZATION ? "" : call.subject());
-    }
-
-    private static long fingerprint(String type, String reference, long amount, String currency, String parent) {
-        return mix(mix(mix(mix(HashCommon.mix(amount), type), reference), currency), parent);
-    }
-
-    private static long mix(long hash, String text) {
-        char[] characters = text.toCharArray();
-        long mixed = HashCommon.mix(hash + characters.length);
-        for (char next : characters) {
-            mixed = HashCommon.mix(mixed ^ next);
-        }
-        return mixed;
+        return Fingerprint.SHARED.of(this);
     }
 
     public boolean isFor(long askedAmount, String askedCurrency) {

@@ -8,7 +8,7 @@ import pay.tessaly.http.RetryAfter;
 
 /**
  * Reads the bodies of {@link HttpGateway}'s answers. A faulty proxy can hand over another call's, so an operation
- * counts only if it has the {@link GatewayOperation#fingerprint} of the call that asked.
+ * counts only if it has the {@link Fingerprint} of the call that asked.
  */
 final class HttpAnswers {
     private static final long MAX_RETRY_AFTER_S = 3600;
@@ -33,8 +33,8 @@ final class HttpAnswers {
         return field;
     }
 
-    static GatewayResult match(GatewayOperation operation, long fingerprint) {
-        return operation.fingerprint() == fingerprint ? operation.gatewayResult() : GatewayResult.Nothing.MISMATCH;
+    static GatewayResult match(GatewayOperation operation, Fingerprint fingerprint, long expected) {
+        return fingerprint.of(operation) == expected ? operation.gatewayResult() : GatewayResult.Nothing.MISMATCH;
     }
 
     /**

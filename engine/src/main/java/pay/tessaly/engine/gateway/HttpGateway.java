@@ -88,7 +88,7 @@ public final class HttpGateway implements Gateway {
 
     @Override
     public long fingerprint(GatewayCall call) {
-        return GatewayOperation.fingerprint(call, references.reference(call.ref()));
+        return Fingerprint.SHARED.of(call, references.reference(call.ref()));
     }
 
     @Override
@@ -110,11 +110,11 @@ public final class HttpGateway implements Gateway {
                 "idempotency-key",
                 keyOf(ref, reference));
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
-        long expected = GatewayOperation.fingerprint(call, reference);
+        long expected = Fingerprint.LOCAL.of(call, reference);
         exchange(
                 ref,
                 new Request("POST", path, headers, body),
-                answer -> HttpAnswers.match(HttpAnswers.operation(answer), expected),
+                answer -> HttpAnswers.match(HttpAnswers.operation(answer), Fingerprint.LOCAL, expected),
                 then);
     }
 
@@ -215,7 +215,7 @@ public final class HttpGateway implements Gateway {
     private GatewayResult pickAll(GatewayCall call, byte[] body, List<String> succeeded) {
         List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
         for (GatewayOperation each : found) {
-            if (HttpAnswers.match(each, fingerprint(call)).isSuccess()) {
+            if (HttpAnswers.match(each, Fingerprint.SHARED, fingerprint(call)).isSuccess()) {
                 succeeded.add(each.id());
             }
         }
@@ -267,7 +267,9 @@ public final class HttpGateway implements Gateway {
         long expected = fingerprint(call);
         Function<byte[], GatewayResult> reader = body -> {
             GatewayOperation found = HttpAnswers.operation(body);
-            return found.id().equals(operation) ? HttpAnswers.match(found, expected) : GatewayResult.Nothing.MISMATCH;
+            return found.id().equals(operation)
+                    ? HttpAnswers.match(found, Fingerprint.SHARED, expected)
+                    : GatewayResult.Nothing.MISMATCH;
         };
         get(call.ref(), pathOf(operation), reader, then);
     }
