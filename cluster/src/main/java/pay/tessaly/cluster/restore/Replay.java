@@ -112,10 +112,7 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
      */
     public void load(Start start) {
         foreground.forEach(
-                shards,
-                replay -> replay.start(
-                        start.bases.get(replay.shard().id()),
-                        start.reach.lastEntry.applyAsLong(replay.shard().id())));
+                shards, replay -> replay.start(start.bases.get(replay.shard().id()), start.reach));
         catchUp(shards, start.reach, foreground::forEach, _ -> {});
         foreground.forEach(shards, ShardReplay::save);
         requireWhole(start.reliedOn);

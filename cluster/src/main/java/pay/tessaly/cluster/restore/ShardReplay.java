@@ -81,24 +81,25 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     }
 
     /** Takes this base, unless the saved replay has passed it in the same log. */
-    void start(Base.@Nullable Name base, long lastEntry) {
+    void start(Base.@Nullable Name base, Replay.Reach reach) {
         if (base == null) {
             open(ShardFiles.START);
-        } else if (!loadSaved(base, lastEntry)) {
+        } else if (!loadSaved(base, reach)) {
             load(base);
         }
     }
 
-    private boolean loadSaved(Base.Name newest, long lastEntry) {
+    private boolean loadSaved(Base.Name newest, Replay.Reach reach) {
         Decoder in = Format.RESTORE.read(disk, file("replayed"));
         if (in == null || !in.text().equals(cluster.epoch().root())) {
             return false;
         }
         entry = in.number();
         var next = new LogObject.Name(in.number(), in.number());
-        if (entry > lastEntry
-                || entry < newest.entry()
-                || next.run() != newest.log().run()) {
+        // The store may be a copy that lags the one which was read before.
+        boolean isAhead = entry > reach.lastEntry().applyAsLong(shard.id())
+                || next.number() > reach.lastObjects().getOrDefault(next.run(), -1L) + 1;
+        if (isAhead || entry < newest.entry() || next.run() != newest.log().run()) {
             return false;
         }
         nextObject = next.number() < newest.log().number() ? newest.log() : next;

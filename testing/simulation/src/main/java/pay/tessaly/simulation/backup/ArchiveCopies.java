@@ -58,6 +58,7 @@ final class ArchiveCopies implements Copies {
     }
 
     private void remember() {
+        time.trace(() -> "the store is copied, as moment " + moments.size());
         moments.add(Map.copyOf(store.objects()));
     }
 
@@ -98,6 +99,7 @@ final class ArchiveCopies implements Copies {
     }
 
     private ArchiveOperator goBackTo(Map<String, byte[]> moment) {
+        time.trace(() -> "the store goes back to moment " + moments.indexOf(moment));
         store.objects().clear();
         store.objects().putAll(moment);
         return time.chance(0.5) ? standby : new ArchiveOperator(world);
