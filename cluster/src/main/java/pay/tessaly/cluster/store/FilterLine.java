@@ -39,7 +39,7 @@ final class FilterLine {
     void write(int firstPage, long salt, Encoder out) {
         long sum = salt;
         for (long word : words) {
-            IndexRun.writeWord(word, out);
+            out.fixed64(word);
             sum = mix(sum, word);
         }
         out.fixed32(firstPage).fixed32((int) mix(sum, firstPage));

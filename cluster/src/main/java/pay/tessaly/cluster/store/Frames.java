@@ -1,6 +1,9 @@
 package pay.tessaly.cluster.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import pay.tessaly.base.BigEndian;
 import pay.tessaly.base.Decoder;
@@ -30,6 +33,22 @@ final class Frames {
             }
         }
         return NONE;
+    }
+
+    /** Divides whole records into parts, each of at most this size or of one record. */
+    static List<byte[]> cut(byte[] records, int maxBytes) {
+        List<byte[]> parts = new ArrayList<>();
+        int from = 0;
+        for (int at = 0, end;
+                records.length - from > maxBytes && (end = end(records, at, records.length)) != NONE;
+                at = end) {
+            if (end - from > maxBytes && at > from) {
+                parts.add(Arrays.copyOfRange(records, from, at));
+                from = at;
+            }
+        }
+        parts.add(from == 0 ? records : Arrays.copyOfRange(records, from, records.length));
+        return parts;
     }
 
     /** The only salt under which this record is intact. */

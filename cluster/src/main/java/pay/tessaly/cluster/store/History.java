@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.store;
 
-import java.util.ArrayDeque;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -11,22 +10,18 @@ import pay.tessaly.base.ShardHistory;
 
 /** A shard's history as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
 final class History implements ShardHistory {
-    static final int BLOCK_BYTES = 128 << 10;
-
     private static final int USUAL_RECORD_BYTES = 512;
 
     /** Of a read that found its record cut short. */
     private static final int GROWTH = 4;
 
-    private record Block(long start, Encoder bytes) {}
+    /** A read that closely follows the last takes this much, since funds that fall due are read in the order of their records. */
+    private static final int READ_AHEAD_BYTES = 8 << 10;
 
     private final HistoryFile stored;
     private final Jobs jobs;
     private final Encoder record = new Encoder();
-
-    /** Oldest first. The last is the one being filled. */
-    private final ArrayDeque<Block> unwritten = new ArrayDeque<>();
-
+    private final HistoryTail tail;
     private final KeyHash.Records candidates = this::readIfOf;
 
     /** The keys since the last checkpoint. */
@@ -37,13 +32,17 @@ final class History implements ShardHistory {
 
     private long recentFrom;
     private int uncountedKeys;
+    private long syncedUpTo;
+    private long lastReadFrom;
+    private byte[] lastRead = {};
 
     History(HistoryFile stored, Jobs jobs, long end) {
         this.stored = stored;
         this.jobs = jobs;
         recent = new RecentKeys(stored.index().hashing(), 0, candidates);
         recentFrom = end;
-        unwritten.add(new Block(end, new Encoder()));
+        syncedUpTo = end;
+        tail = new HistoryTail(end);
     }
 
     @Override
@@ -55,9 +54,10 @@ final class History implements ShardHistory {
             recent.put(key, position);
             uncountedKeys++;
         }
-        if (unwritten.getLast().bytes.checked(record).size() >= BLOCK_BYTES - USUAL_RECORD_BYTES) {
+        if (tail.filling().bytes().size() + record.size() > HistoryTail.BLOCK_BYTES - USUAL_RECORD_BYTES) {
             flush();
         }
+        tail.filling().bytes().checked(record);
         return position;
     }
 
@@ -95,11 +95,25 @@ final class History implements ShardHistory {
     }
 
     private @Nullable Item tryRead(long position) {
-        Item item = null;
-        for (int bytes = USUAL_RECORD_BYTES;
+        if (position >= end()) {
+            return null;
+        }
+        byte[] kept = tail.recordAt(position);
+        return kept != null ? HistoryFile.next(new Decoder(kept), position) : tryReadFile(position);
+    }
+
+    private @Nullable Item tryReadFile(long position) {
+        long offset = position - lastReadFrom;
+        Item item = offset >= 0 && offset < lastRead.length
+                ? HistoryFile.next(new Decoder(lastRead, (int) offset, lastRead.length), position)
+                : null;
+        boolean follows = offset > 0 && offset < lastRead.length + READ_AHEAD_BYTES / GROWTH;
+        for (int bytes = follows ? READ_AHEAD_BYTES : USUAL_RECORD_BYTES;
                 item == null && bytes < GROWTH * HistoryFile.MAX_RECORD_BYTES;
                 bytes *= GROWTH) {
-            item = HistoryFile.next(bytesAt(position, bytes), position);
+            lastRead = stored.read(position, (int) Math.min(bytes, writtenEnd() - position));
+            lastReadFrom = position;
+            item = HistoryFile.next(new Decoder(lastRead), position);
         }
         return item;
     }
@@ -111,6 +125,9 @@ final class History implements ShardHistory {
             return false;
         }
         Decoder in = new Decoder(new byte[0]);
+        if (position < end()) {
+            in = bytesAt(position, READ_AHEAD_BYTES);
+        }
         while (position < end()) {
             Item item = HistoryFile.next(in, position);
             if (item == null) {
@@ -141,12 +158,7 @@ final class History implements ShardHistory {
         if (position < writtenEnd) {
             return new Decoder(stored.read(position, (int) Math.min(maxBytes, writtenEnd - position)));
         }
-        for (Block block : unwritten) {
-            if (position < block.start + block.bytes.size()) {
-                return new Decoder(block.bytes.array(), (int) (position - block.start), block.bytes.size());
-            }
-        }
-        throw stored.misled(position);
+        return new Decoder(tail.bytesAt(position, maxBytes));
     }
 
     /** How many keys it has been given since the last call. */
@@ -158,20 +170,27 @@ final class History implements ShardHistory {
 
     /** The file has all records before this. */
     long writtenEnd() {
-        return unwritten.getFirst().start;
+        return tail.writtenEnd();
     }
 
     @Override
     public long end() {
-        return unwritten.getLast().start + unwritten.getLast().bytes.size();
+        return tail.filling().end();
     }
 
     /** Any job that is started after this finds all records so far in the file. */
     void flush() {
-        Block block = unwritten.getLast();
-        if (block.bytes.size() > 0) {
-            unwritten.add(new Block(end(), new Encoder(Math.min(BLOCK_BYTES, 2 * block.bytes.size()))));
-            jobs.run(() -> stored.write(block.start, block.bytes.array(), block.bytes.size()), unwritten::remove);
+        HistoryTail.Block block = tail.filling();
+        if (block.bytes().size() > 0) {
+            tail.startBlock();
+            jobs.run(
+                    () -> stored.write(
+                            block.start(), block.bytes().array(), block.bytes().size()),
+                    tail::written);
+        }
+        if (end() - syncedUpTo + block.bytes().size() > jobs.sliceBytes()) {
+            syncedUpTo = end();
+            jobs.syncInTurn(stored);
         }
     }
 
@@ -179,6 +198,8 @@ final class History implements ShardHistory {
     Runnable startIndexing() {
         long from = recentFrom;
         long end = end();
+        syncedUpTo = end;
+        tail.dropIfUnread();
         RecentKeys keys = recent;
         unindexed = keys;
         recent = recent.successor();

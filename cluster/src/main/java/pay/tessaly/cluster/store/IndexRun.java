@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory.Item;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
@@ -161,14 +160,10 @@ final class IndexRun {
                 throw damaged(name);
             }
             while (words.remaining() > 0) {
-                entries[at++] = (long) words.fixed32() << Integer.SIZE | Integer.toUnsignedLong(words.fixed32());
+                entries[at++] = words.fixed64();
             }
         }
         return entries;
-    }
-
-    static void writeWord(long word, Encoder out) {
-        out.fixed32((int) (word >> Integer.SIZE)).fixed32((int) word);
     }
 
     private static CorruptException damaged(String name) {

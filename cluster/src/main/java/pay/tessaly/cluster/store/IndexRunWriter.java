@@ -38,8 +38,7 @@ final class IndexRunWriter {
     void add(long hash, long place) {
         endLinesBefore(layout.lineOf(hash));
         line.add(hash);
-        IndexRun.writeWord(hash, page);
-        IndexRun.writeWord(place, page);
+        page.fixed64(hash).fixed64(place);
         if (++added % IndexRun.PAGE_ENTRIES == 0) {
             endPage();
         }

@@ -8,11 +8,20 @@ import pay.tessaly.cluster.host.CorruptException;
 /** Runs one replica's disk work in order, off its loop, and brings the results back. */
 final class Jobs {
     private final Executor worker;
+    private final Executor workerInTurn;
+    private final int sliceBytes;
     private final Executor loop;
     private final Consumer<CorruptException> onCorrupt;
     private volatile boolean stopped;
 
+    /** For a history that shares its disk with no log. */
     Jobs(Executor worker, Executor loop, Consumer<CorruptException> onCorrupt) {
+        this(worker, worker, Integer.MAX_VALUE, loop, onCorrupt);
+    }
+
+    Jobs(Executor worker, Executor workerInTurn, int sliceBytes, Executor loop, Consumer<CorruptException> onCorrupt) {
+        this.workerInTurn = workerInTurn;
+        this.sliceBytes = sliceBytes;
         this.worker = worker;
         this.loop = loop;
         this.onCorrupt = onCorrupt;
@@ -45,6 +54,20 @@ final class Jobs {
                     return true;
                 },
                 _ -> then.run());
+    }
+
+    /** About how much of the history may be written between two syncs. */
+    int sliceBytes() {
+        return sliceBytes;
+    }
+
+    /** See {@link SyncTurns}. Later jobs wait for it. */
+    void syncInTurn(HistoryFile file) {
+        workerInTurn.execute(() -> {
+            if (!stopped) {
+                file.sync();
+            }
+        });
     }
 
     /** Drops all jobs and results that are waiting, then runs {@code last}. */

@@ -344,18 +344,23 @@ public final class ShardStore {
         return history().end();
     }
 
-    /** Synced a few megabytes at a time, since one large sync would hold up the write-ahead log's. */
+    /** The pieces are whole records. They are synced {@linkplain SyncTurns a slice at a time}. */
     public void writeHistory(long position, List<byte[]> pieces, Runnable then) {
-        jobs.run(
-                () -> {
-                    long at = position;
-                    for (byte[] records : pieces) {
-                        file().write(at, records, records.length);
-                        at += records.length;
-                    }
-                    file().sync();
-                },
-                then);
+        long end = position;
+        long syncedUpTo = position;
+        for (byte[] piece : pieces) {
+            for (byte[] records : Frames.cut(piece, jobs.sliceBytes())) {
+                if (end > syncedUpTo && end + records.length - syncedUpTo > jobs.sliceBytes()) {
+                    jobs.syncInTurn(file());
+                    syncedUpTo = end;
+                }
+                long start = end;
+                jobs.run(() -> file().write(start, records, records.length), () -> {});
+                end += records.length;
+            }
+        }
+        jobs.syncInTurn(file());
+        jobs.run(() -> {}, then);
     }
 
     public void close() {

@@ -40,8 +40,9 @@ public final class Storage {
     private final Map<Integer, Lineage> lineages = new ConcurrentHashMap<>();
 
     /** One for each shard, for good, so that a replica's deletion comes before the next one's creation. */
-    private final Map<Integer, Executor> workers = new ConcurrentHashMap<>();
+    private final Map<Integer, ShardWorker> workers = new ConcurrentHashMap<>();
 
+    private final SyncTurns turns = new SyncTurns();
     private final LogSummary.Copies summaries;
     private final Executor summaryWriter;
     private volatile LogSummary savedSummary;
@@ -115,7 +116,7 @@ public final class Storage {
     public ShardStore open(int shard, Loop loop, Consumer<CorruptException> onCorrupt) {
         requireOwnCluster(foundClusterId);
         Recovered found = recovered.remove(shard);
-        Jobs jobs = new Jobs(worker(shard), loop, onCorrupt);
+        Jobs jobs = new Jobs(worker(shard), worker(shard)::executeInTurn, SyncTurns.sliceBytes(wal), loop, onCorrupt);
         return new ShardStore(shard, this, loop, jobs, found == null ? Recovered.nothing() : found);
     }
 
@@ -155,9 +156,9 @@ public final class Storage {
         lineages.remove(shard);
     }
 
-    private Executor worker(int shard) {
+    private ShardWorker worker(int shard) {
         return workers.computeIfAbsent(
-                shard, _ -> new ShardWorker(host.workers().get(), wal));
+                shard, _ -> new ShardWorker(host.workers().get(), wal, turns));
     }
 
     /** Saves a {@link LogSummary} if the log has changed. One loop calls it, a few times a second at most. */

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.FileDisk;
@@ -128,6 +132,29 @@ class HistoryTest {
         assertThat(history.scan(0, _ -> true)).isTrue();
         overwrite(positions.get(2), before);
         assertDamagedAt(2, () -> history.scan(0, _ -> true));
+    }
+
+    @Test
+    void recordsStayAsTheyWereReadWhileTheirBlocksAreUsedAgain() {
+        write(SALTED);
+        positions.clear();
+        SplittableRandom random = new SplittableRandom(1);
+        Map<Integer, ShardHistory.Item> read = new HashMap<>();
+        for (int number = 0; number < 40_000; number++) {
+            String text = number + " ".repeat(random.nextInt(number % 500 == 0 ? 20_000 : 600));
+            positions.add(history.append(1, "", out -> out.text(text)));
+            for (int earlier : List.of(number, Math.max(0, number - random.nextInt(2000)), number / 3)) {
+                read.putIfAbsent(earlier, history.read(positions.get(earlier)));
+                assertThat(history.read(positions.get(earlier)).value().text().strip())
+                        .isEqualTo("" + earlier);
+            }
+        }
+
+        read.forEach((number, item) -> assertThat(item.value().text().strip()).isEqualTo("" + number));
+        overwrite(positions.get(39_000), new byte[100]);
+        assertThat(history.read(positions.get(39_000)).value().text())
+                .as("from memory")
+                .startsWith("39000");
     }
 
     @Test

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedDiskTest {
     /** As long as a killed leader may cost. */
@@ -33,13 +32,11 @@ class SharedDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "rebuild-stalls-payments", withExceptions = AssertionError.class)
     void noRestartStopsPayments() {
         assertThat(restartStallsMs).allMatch(stallMs -> stallMs < MAX_STALL_MS);
     }
 
     @Test
-    @ExpectedToFail(value = "rebuild-stalls-payments", withExceptions = AssertionError.class)
     void aNodeThatIsRebuiltStopsNoPayments() {
         assertThat(LongStream.rangeClosed(1, SEEDS)
                         .noneMatch(seed -> new SharedDisk(seed).longestStallMs(true) >= MAX_STALL_MS))

@@ -1,0 +1,93 @@
+package pay.tessaly.cluster.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * The end of a history, in blocks: those that the file lacks, and as many of the written ones as reads reach back to. A leader's
+ * clients mostly ask for what has just ended, and a follower keeps none. Buffers are used again, so every read is a copy.
+ */
+final class HistoryTail {
+    static final int BLOCK_BYTES = 128 << 10;
+
+    private static final int MAX_KEPT_BLOCKS = 32;
+
+    record Block(long start, Encoder bytes) {
+        long end() {
+            return start + bytes.size();
+        }
+    }
+
+    /** Oldest first. The last is the one being filled. */
+    private final List<Block> blocks = new ArrayList<>();
+
+    private int writtenBlocks;
+    private int keptBlocks;
+    private boolean wasWrittenBlockRead;
+    private @Nullable Encoder spare;
+
+    HistoryTail(long end) {
+        blocks.add(new Block(end, new Encoder()));
+    }
+
+    Block filling() {
+        return blocks.getLast();
+    }
+
+    void startBlock() {
+        Block full = filling();
+        blocks.add(new Block(
+                full.end(), spare != null ? spare.clear() : new Encoder(Math.min(BLOCK_BYTES, 2 * full.bytes.size()))));
+        spare = null;
+    }
+
+    /** The file has one more block. */
+    void written() {
+        for (writtenBlocks++; writtenBlocks > keptBlocks; writtenBlocks--) {
+            spare = blocks.removeFirst().bytes;
+        }
+    }
+
+    long writtenEnd() {
+        return blocks.get(writtenBlocks).start;
+    }
+
+    /** The record at a position before the end, or null if only the file has it. */
+    byte @Nullable [] recordAt(long position) {
+        if (position < blocks.getFirst().start) {
+            if (writtenEnd() - position < (long) MAX_KEPT_BLOCKS * BLOCK_BYTES) {
+                keptBlocks = Math.min(MAX_KEPT_BLOCKS, writtenBlocks + 1);
+            }
+            return null;
+        }
+        wasWrittenBlockRead |= position < writtenEnd();
+        Block block = blockAt(position);
+        int from = (int) (position - block.start);
+        int end = Frames.end(block.bytes.array(), from, block.bytes.size());
+        return Arrays.copyOfRange(block.bytes.array(), from, Math.max(from, end));
+    }
+
+    /** From a position that the file lacks, and not beyond its block. */
+    byte[] bytesAt(long position, int maxBytes) {
+        Block block = blockAt(position);
+        int from = (int) (position - block.start);
+        return Arrays.copyOfRange(block.bytes.array(), from, Math.min(block.bytes.size(), from + maxBytes));
+    }
+
+    private Block blockAt(long position) {
+        int index = blocks.size() - 1;
+        while (blocks.get(index).start > position) {
+            index--;
+        }
+        return blocks.get(index);
+    }
+
+    /** Stops keeping written blocks, unless one was read since the last call. */
+    void dropIfUnread() {
+        keptBlocks = wasWrittenBlockRead ? keptBlocks : 0;
+        wasWrittenBlockRead = false;
+    }
+}
