@@ -7,11 +7,14 @@
 **Cause.** The end rested on two answers, and a fault that lasts spoils both. A feed whose first row had gone counted as a new and empty one.
 
 **Fix.** The end also needs a request for one later row alone to find none. A cap on a page's bytes or time can't cut that answer short. It counts only if the gateway then still gives the last row that was read.
-A shard that has had rows of a feed never takes an empty feed for its end. Both cases show as `feed_unreadable`.
+A feed that has had rows counts as empty only if the gateway has also forgotten the operation of one of them. Both cases show as `feed_unreadable`.
 
 **What stays is a limit of the gateway,** and is among the guarantees' assumptions. Take an adapter that gives every row up to some `seq`, and withholds the later ones from every request. Each of its answers has the bytes that a true feed of that length would give, so no reader can tell the two apart.
 
 **Cost.** Two more small requests for each poll, and now and then a third. Under a rate limit, new reads wait for a request that was refused, or they would take its turn each time.
-A simulator that has restarted empty reads as unreadable until it has a row.
+Our first fix never believed such a feed. A backup that was restored beside a new simulator then never resumed, which `ReleasedBackupTest` showed.
 
-**Test.** `EmptiedFeedTest`, `FeedReaderTest.pagesThatAreAllCutShowNoEarlyEnd` and `anAdapterThatHasLostItsLastRowsShowsNoEndFromThenOn`, and the suite `careless-feed-reconcile`, which finds the planted `emptied-feed-is-the-end`.
+The spell was at first part of `careless-feed-reconcile`. That found a reader which never came back from its longest pause, since each first request after one was cut. Such tries now come in pairs.
+Two of 24 seeds still failed. In one, a feed that gives ten rows a second didn't make up for the spell within the suite's minute. In the other, the reader was replaced within a second of first seeing rows, and the next one took the feed for new.
+
+**Test.** `EmptiedFeedTest`, `FeedReaderTest.pagesThatAreAllCutShowNoEarlyEnd` and `anAdapterThatHasLostItsLastRowsShowsNoEndFromThenOn`, and the suite `emptied-feed-reconcile`, which finds the planted `emptied-feed-is-the-end`.

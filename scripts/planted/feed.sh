@@ -10,4 +10,4 @@ plant open-rows-stay split-open-rows reconcile/Matching 'rows.stragglers() <= FE
 # Where a row ends, and where the feed does.
 plant capped-page-is-the-end careless-feed-reconcile gateway/FeedRead '(source.hasServedMoreThan(count) || count == 0)' true
 plant last-row-is-believed careless-feed-reconcile gateway/FeedRead 'records.getLast().isSameAs(row.cells)' true
-plant emptied-feed-is-the-end careless-feed-reconcile reconcile/FeedSource 'batch == null || feed.isEmpty()' true
+plant emptied-feed-is-the-end emptied-feed-reconcile reconcile/FeedReader '!first.isEmpty() || witness.isEmpty()' true

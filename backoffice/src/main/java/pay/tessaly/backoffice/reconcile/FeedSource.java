@@ -50,14 +50,7 @@ final class FeedSource {
         askRelay(
                 shard != reader ? RelayTree.parentOf(shard) : RelayTree.READER,
                 new ReconcileQuery.RelayedRows(gateway, shard, subtree, feed, afterSeq),
-                batch -> then.accept(batch == null || feed.isEmpty() ? batch : unlessEmptied(batch)));
-    }
-
-    /** An adapter that can't reach its records may serve only the header. That is no end of a feed that has had rows. */
-    private static FeedBatch unlessEmptied(FeedBatch batch) {
-        return batch.feed().isEmpty() && batch.endAgeMs() != FeedSlice.NOT_AT_END
-                ? new FeedBatch("", batch.lastSeq(), Map.of(), FeedSlice.NOT_AT_END, "it no longer gives row 1")
-                : batch;
+                then);
     }
 
     private void askRelay(int relay, ReconcileQuery.RelayedRows query, Consumer<@Nullable FeedBatch> then) {

@@ -20,6 +20,7 @@ final class PositionKeeper {
         this.save = save;
         this.saved = saved;
         atPageEnd = saved;
+reader.recall(saved.feed());
     }
 
     /** As far as the feed has been read. */

@@ -11,16 +11,12 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * An adapter that caps its pages and leaves line breaks in its texts unquoted, behind a proxy that cuts a page off now and then
- * and gives it a length. For a while it serves only the header. Every row can still be read rightly.
+ * and gives it a length. Every row can still be read rightly.
  */
 public final class CarelessFeed {
-    private static final long EMPTY_MS = 20_000;
-    private static final long NOT_YET = Long.MAX_VALUE;
-
     private final Timeline time;
     private final long cap;
     private long nextCutMs;
-    private long emptyFromMs = NOT_YET;
 
     private CarelessFeed(Timeline time) {
         this.time = time;
@@ -36,13 +32,6 @@ public final class CarelessFeed {
             return answer;
         }
         List<String> lines = answer.bodyText().lines().toList();
-        if (time.nowMs() >= emptyFromMs && time.nowMs() < emptyFromMs + EMPTY_MS) {
-            time.count("pages of the feed that were emptied", 1);
-            return new Response(200, answer.headers(), (lines.getFirst() + '\n').getBytes(UTF_8));
-        }
-        if (emptyFromMs == NOT_YET && !request.target().contains("after=0")) {
-            emptyFromMs = time.nowMs() + time.between(10_000, 15_000);
-        }
         String page = lines.stream()
                 .skip(1)
                 .limit(cap)

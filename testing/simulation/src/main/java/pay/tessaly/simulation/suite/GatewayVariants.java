@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.reconcile.EmptiedFeed;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,8 @@ final class GatewayVariants {
         return Stream.of(
                         variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
-                        variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve))
+                        variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
+variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve))
                 .flatMap(Function.identity());
     }
 
