@@ -116,8 +116,8 @@ final class FeedReader {
     private @Nullable String feed;
     private @Nullable String lastMark;
 
-/** The id of an operation that the feed has had a row for, or empty. */
-private String witness = "";
+    /** The id of an operation that the feed has had a row for, or empty. */
+    private String witness = "";
 
     private long lastMarkMs;
     private long identifiedMs;
@@ -175,9 +175,9 @@ private String witness = "";
         }
         Position[] reached = {from.feed().equals(feed) ? from : Position.atStartOf(feed)};
         if (reached[0].seq() == 0 && !from.feed().equals(feed)) {
-atPageEnd.accept(reached[0]);
-}
-visit(reached[0].seq(), nowMs, () -> true, chunk -> {
+            atPageEnd.accept(reached[0]);
+        }
+        visit(reached[0].seq(), nowMs, () -> true, chunk -> {
             reached[0] = reached[0].plus(chunk.lastSeq, chunk.net);
             if (chunk.lastSeq % PAGE_ROWS == 0) {
                 atPageEnd.accept(reached[0]);
@@ -220,62 +220,69 @@ visit(reached[0].seq(), nowMs, () -> true, chunk -> {
     }
 
     /** Takes the mark that an earlier reader has seen. */
-void recall(String mark) {
-witness = mark;
-}
+    void recall(String mark) {
+        witness = mark;
+    }
 
-/**
- * An adapter that can't reach its rows may serve only the header. So a feed that has had rows is empty only if the gateway has
- * forgotten their operations too, as a simulator that has started anew has.
- */
-private void readMark(long nowMs, boolean isCheck) {
-settlements.read(0, 1, rows -> parse(this::failToIdentify, () -> {
-String first = rows.hasNext() ? rows.next().mark() : "";
-if (!first.isEmpty() || witness.isEmpty()) {
-takeMark(first, nowMs, isCheck);
-return;
-}
-Runnable refuse = () -> failToIdentify("it no longer gives row 1");
-settlements.readReference(witness, reference -> {
-if (reference.isEmpty()) {
-takeMark(first, nowMs, isCheck);
-} else {
-refuse.run();
-}
-}, refuse);
-}), this::failToIdentify);
-}
+    /**
+     * An adapter that can't reach its rows may serve only the header. So a feed that has had rows is empty only if the gateway has
+     * forgotten their operations too, as a simulator that has started anew has.
+     */
+    private void readMark(long nowMs, boolean isCheck) {
+        settlements.read(
+                0,
+                1,
+                rows -> parse(this::failToIdentify, () -> {
+                    String first = rows.hasNext() ? rows.next().mark() : "";
+                    if (!first.isEmpty() || witness.isEmpty()) {
+                        takeMark(first, nowMs, isCheck);
+                        return;
+                    }
+                    Runnable refuse = () -> failToIdentify("it no longer gives row 1");
+                    settlements.readReference(
+                            witness,
+                            reference -> {
+                                if (reference.isEmpty()) {
+                                    takeMark(first, nowMs, isCheck);
+                                } else {
+                                    refuse.run();
+                                }
+                            },
+                            refuse);
+                }),
+                this::failToIdentify);
+    }
 
-/** Another mark has every shard book the feed from row 1, so it counts only when two answers in a row give it. */
-private void takeMark(String first, long nowMs, boolean isCheck) {
-boolean isRepeated = first.equals(lastMark);
-long markedMs = lastMarkMs;
-lastMark = first;
-lastMarkMs = nowMs;
-if (!first.equals(feed)) {
-if (!isRepeated) {
-if (isCheck) {
-failToIdentify("row 1 differs from one read to the next");
-} else {
-readMark(nowMs, true);
-}
-return;
-}
-forgetPages();
-}
-feed = first;
-identifiedMs = isRepeated ? markedMs : identifiedMs;
-identifyDueMs = nowMs + (first.isEmpty() ? POLL_MS : IDENTIFY_MS);
-if (first.isEmpty()) {
-onSuccess();
-}
-}
+    /** Another mark has every shard book the feed from row 1, so it counts only when two answers in a row give it. */
+    private void takeMark(String first, long nowMs, boolean isCheck) {
+        boolean isRepeated = first.equals(lastMark);
+        long markedMs = lastMarkMs;
+        lastMark = first;
+        lastMarkMs = nowMs;
+        if (!first.equals(feed)) {
+            if (!isRepeated) {
+                if (isCheck) {
+                    failToIdentify("row 1 differs from one read to the next");
+                } else {
+                    readMark(nowMs, true);
+                }
+                return;
+            }
+            forgetPages();
+        }
+        feed = first;
+        identifiedMs = isRepeated ? markedMs : identifiedMs;
+        identifyDueMs = nowMs + (first.isEmpty() ? POLL_MS : IDENTIFY_MS);
+        if (first.isEmpty()) {
+            onSuccess();
+        }
+    }
 
-private void failToIdentify(String why) {
-identifyDueMs = onFailure(why);
-}
+    private void failToIdentify(String why) {
+        identifyDueMs = onFailure(why);
+    }
 
-void forgetPages() {
+    void forgetPages() {
         pages.clear();
         wantedPages.clear();
         ends = new FeedEnds(settlements, reactor.loop());
@@ -372,7 +379,7 @@ void forgetPages() {
         boolean isSplitting = placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
         Sums net = new Sums();
         long lastSeq = afterSeq;
-String ownOperation = "";
+        String ownOperation = "";
         boolean passesForeignTypes = placement.featureLevel().atLeast(FeatureLevel.V0_5);
         for (Settlements.Row read : rows) {
             Settlements.Row row = read.isOfForeignType() && !passesForeignTypes
@@ -408,7 +415,7 @@ String ownOperation = "";
                                 PackedRows.pack(row, byShard.computeIfAbsent(other, _ -> new Encoder(4096)), scratch));
             }
             lastSeq = row.seq();
-ownOperation = ref == null || movement.type().isLateFact() ? ownOperation : movement.id();
+            ownOperation = ref == null || movement.type().isLateFact() ? ownOperation : movement.id();
         }
         return new Sorted(lastSeq, byShard, net, ownOperation);
     }
@@ -416,8 +423,8 @@ ownOperation = ref == null || movement.type().isLateFact() ? ownOperation : move
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
     private void add(Sorted chunk, Page page, long askedMs, boolean isFinished) {
         pagesInFlight--;
-witness = chunk.ownOperation.isEmpty() ? witness : chunk.ownOperation;
-if (chunk.lastSeq == page.fullSeq) {
+        witness = chunk.ownOperation.isEmpty() ? witness : chunk.ownOperation;
+        if (chunk.lastSeq == page.fullSeq) {
             pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
         } else if (chunk.lastSeq % PAGE_ROWS == 0) {
             pagesAhead = Math.max(1, pagesAhead - 1);
@@ -467,6 +474,6 @@ if (chunk.lastSeq == page.fullSeq) {
         }
         problem = why;
         boolean isFirstOfPair = pauseMs > MAX_PAUSE_MS && failures % 2 == 1;
-return reactor.loop().nowMs() + (isFirstOfPair ? POLL_MS : Math.min(pauseMs, MAX_PAUSE_MS));
+        return reactor.loop().nowMs() + (isFirstOfPair ? POLL_MS : Math.min(pauseMs, MAX_PAUSE_MS));
     }
 }

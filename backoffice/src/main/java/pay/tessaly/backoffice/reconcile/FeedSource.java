@@ -15,8 +15,7 @@ import pay.tessaly.money.saga.Reply;
  * goes on up the tree as far as the reader, so no shard depends on a relay.
  */
 final class FeedSource {
-    private static final long POLL_AT_END_MS = 500;
-    private static final long POLL_BEHIND_MS = 100;
+    private static final long POLL_MS = 500;
 
     /** A relay that didn't answer is passed over for this long. */
     private static final long DETOUR_MS = 10_000;
@@ -36,12 +35,11 @@ final class FeedSource {
 
     /** How long to wait after an answer, or after none, before asking again. */
     static long pauseMs(@Nullable FeedBatch answer, long askedAfterSeq) {
-        if (answer == null
-                || answer.endAgeMs() != FeedSlice.NOT_AT_END
-                || !answer.problem().isEmpty()) {
-            return POLL_AT_END_MS;
-        }
-        return answer.lastSeq() > askedAfterSeq ? 0 : POLL_BEHIND_MS;
+        boolean hasMore = answer != null
+                && answer.endAgeMs() == FeedSlice.NOT_AT_END
+                && answer.problem().isEmpty()
+                && answer.lastSeq() > askedAfterSeq;
+        return hasMore ? 0 : POLL_MS;
     }
 
     /** @param then gets null if the reader didn't answer */

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.reconcile.EmptiedFeed;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -9,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.simulation.reconcile.CarelessFeed;
+import pay.tessaly.simulation.reconcile.EmptiedFeed;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.World;
 
@@ -33,7 +33,7 @@ final class GatewayVariants {
                         variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
                         variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
-variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve))
+                        variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve))
                 .flatMap(Function.identity());
     }
 
