@@ -5,4 +5,4 @@
 plant hash-taken-for-key colliding-ids store/History 'item.key().equals(key)' 'item.key().length() == key.length()'
 plant collision-ends-look-up colliding-ids store/IndexRun 'entries[at] > hash' 'entries[at] >= hash'
 plant collision-replaces-key colliding-ids store/RecentKeys 'recordAt(at, key, hash) == null' 'slots[at] != hash'
-plant index-forgets-before-it-has colliding-ids store/History 'unindexed = keys;' ''
+plant index-forgets-before-it-has colliding-ids store/History 'earlier = keys;' ''

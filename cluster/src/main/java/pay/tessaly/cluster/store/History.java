@@ -12,6 +12,9 @@ import pay.tessaly.base.ShardHistory;
 final class History implements ShardHistory {
     private static final int USUAL_RECORD_BYTES = 512;
 
+    /** How far the history grows after a checkpoint before the keys from before it leave the memory. */
+    private static final int EARLIER_KEYS_KEPT_BYTES = 1 << 20;
+
     /** Of a read that found its record cut short. */
     private static final int GROWTH = 4;
 
@@ -27,8 +30,10 @@ final class History implements ShardHistory {
     /** The keys since the last checkpoint. */
     private RecentKeys recent;
 
-    /** Those of the stretch before, until the index has them. */
-    private volatile @Nullable RecentKeys unindexed;
+    /** Those of the stretch before, until the index has them and they are no longer asked for often. */
+    private @Nullable RecentKeys earlier;
+
+    private volatile boolean isEarlierIndexed;
 
     private long recentFrom;
     private int uncountedKeys;
@@ -65,7 +70,6 @@ final class History implements ShardHistory {
     public @Nullable Item find(String key) {
         long hash = stored.index().hashing().of(key);
         Item item = recent.find(key, hash);
-        RecentKeys earlier = unindexed;
         if (item == null && earlier != null) {
             item = earlier.find(key, hash);
         }
@@ -188,6 +192,9 @@ final class History implements ShardHistory {
                             block.start(), block.bytes().array(), block.bytes().size()),
                     tail::written);
         }
+        if (isEarlierIndexed && end() - recentFrom > EARLIER_KEYS_KEPT_BYTES) {
+            earlier = null;
+        }
         if (end() - syncedUpTo + block.bytes().size() > jobs.sliceBytes()) {
             syncedUpTo = end();
             jobs.syncInTurn(stored);
@@ -201,12 +208,13 @@ final class History implements ShardHistory {
         syncedUpTo = end;
         tail.dropIfUnread();
         RecentKeys keys = recent;
-        unindexed = keys;
+        earlier = keys;
+        isEarlierIndexed = false;
         recent = recent.successor();
         recentFrom = end;
         return () -> {
             stored.index(from, keys.entries(), end);
-            unindexed = null;
+            isEarlierIndexed = true;
         };
     }
 }

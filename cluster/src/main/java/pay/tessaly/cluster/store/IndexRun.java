@@ -42,9 +42,10 @@ final class IndexRun {
             return HEADER_BYTES + (lines() + 1) * FilterLine.BYTES + (long) page * PAGE_BYTES;
         }
 
-        /** Ties every checksum to this history and this stretch. A line or page adds its number. */
+        /** Ties every checksum to this history, this stretch and the hash function. A line or page adds its number. */
         long salt() {
-            return HashCommon.murmurHash3(HashCommon.murmurHash3(hashing.seed() + from) + upTo) + hashing.bits();
+            return HashCommon.murmurHash3(HashCommon.murmurHash3(hashing.of("any key of some length") + from) + upTo)
+                    + hashing.bits();
         }
     }
 

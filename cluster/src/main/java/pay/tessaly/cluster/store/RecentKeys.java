@@ -58,8 +58,9 @@ final class RecentKeys {
         return slots[at + 1] != 0;
     }
 
+    /** Homes are in the order of the hashes, so the table is nearly sorted. */
     private int home(long hash) {
-        return ((int) hash << 1) & (slots.length - 1);
+        return 2 * (int) Math.unsignedMultiplyHigh(hash ^ Long.MIN_VALUE, slots.length / 2);
     }
 
     private int after(int at) {
@@ -86,7 +87,7 @@ final class RecentKeys {
         IndexEntries entries = new IndexEntries(size);
         for (int at = 0; at < slots.length; at += 2) {
             if (isTaken(at)) {
-                entries.add(slots[at], slots[at + 1]);
+                entries.insert(slots[at], slots[at + 1]);
             }
         }
         return entries;

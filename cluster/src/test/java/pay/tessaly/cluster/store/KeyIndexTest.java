@@ -46,6 +46,10 @@ class KeyIndexTest {
         stored = new HistoryFile(
                 disk, "shard", new HistoryChecksums(historyId, HistoryChecksums.Plain.ALL), damage, bits);
         stored.prepare(checkpointed);
+        forgetRecentKeys();
+    }
+
+    private void forgetRecentKeys() {
         history = new History(stored, new Jobs(Runnable::run, Runnable::run, _ -> {}), checkpointed);
     }
 
@@ -59,6 +63,7 @@ class KeyIndexTest {
         history.flush();
         checkpointed = history.end();
         history.startIndexing().run();
+        forgetRecentKeys();
     }
 
     private void assertFindsTheNewest() {
