@@ -11,6 +11,7 @@ import { chargebacksPage } from "./pages/chargebacks.js";
 import { checkoutPage } from "./pages/checkout.js";
 import { checkoutsPage } from "./pages/checkouts.js";
 import { clusterPage } from "./pages/cluster.js";
+import { gatewaysPage } from "./pages/gateways.js";
 import { ledgerPage } from "./pages/ledger.js";
 import { overviewPage } from "./pages/overview.js";
 import { payoutsPage } from "./pages/payouts.js";
@@ -43,6 +44,9 @@ const allPages = [
   { name: "reconciliation", everyMs: 5000, show: reconciliationPage },
   { name: "cluster", everyMs: 2000, show: clusterPage },
 ];
+if (session.scope === "admin") {
+  allPages.push({ name: "gateways", everyMs: 2000, show: gatewaysPage });
+}
 if (session.sandbox) {
   allPages.push({ name: "sandbox", everyMs: 1000, show: sandboxPage });
 }

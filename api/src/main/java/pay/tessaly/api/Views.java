@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
@@ -20,36 +21,41 @@ import tools.jackson.core.JsonGenerator;
 public final class Views {
     private Views() {}
 
-    private static void checkoutWithToken(Checkout checkout, JsonGenerator json) {
-        checkoutWithoutToken(checkout, json);
+    private static void checkoutWithToken(Checkout checkout, GatewayRoster roster, JsonGenerator json) {
+        checkoutWithoutToken(checkout, roster, json);
         Json.optional(json, "payment_method", checkout.order().paymentMethod());
+        GatewayJson.writeMethods(checkout.order(), roster, json);
     }
 
     /** A payment token can be charged again, so a support key isn't shown it. Whoever has a challenge's link can answer it. */
-    public static BiConsumer<Checkout, JsonGenerator> checkoutFor(ApiKey key) {
-        return switch (key.scope()) {
-            case SUPPORT, METRICS -> Views::checkoutWithoutToken;
-            case READ_ONLY, FINANCE -> Views::checkoutWithToken;
-            case CHECKOUT, ADMIN -> Views::checkout;
+    public static BiConsumer<Checkout, JsonGenerator> checkoutFor(Exchange exchange) {
+        GatewayRoster roster = GatewayRoster.of(exchange.placement());
+        return switch (exchange.key().scope()) {
+            case SUPPORT, METRICS -> (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
+            case READ_ONLY, FINANCE -> (checkout, json) -> checkoutWithToken(checkout, roster, json);
+            case CHECKOUT, ADMIN -> (checkout, json) -> checkout(checkout, roster, json);
         };
     }
 
-    public static void checkout(Checkout checkout, JsonGenerator json) {
-        checkoutWithToken(checkout, json);
+    public static void checkout(Checkout checkout, GatewayRoster roster, JsonGenerator json) {
+        checkoutWithToken(checkout, roster, json);
         ThreeDSecureJson.writeAction(checkout, json);
     }
 
     /** A search shows no token to any key. */
-    public static BiConsumer<Checkout, JsonGenerator> foundCheckoutFor(ApiKey key) {
-        return key.scope() == Scope.ADMIN ? Views::checkoutForWebhook : Views::checkoutWithoutToken;
+    public static BiConsumer<Checkout, JsonGenerator> foundCheckoutFor(Exchange exchange) {
+        GatewayRoster roster = GatewayRoster.of(exchange.placement());
+        return exchange.key().scope() == Scope.ADMIN
+                ? (checkout, json) -> checkoutForWebhook(checkout, roster, json)
+                : (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
     }
 
-    public static void checkoutForWebhook(Checkout checkout, JsonGenerator json) {
-        checkoutWithoutToken(checkout, json);
+    public static void checkoutForWebhook(Checkout checkout, GatewayRoster roster, JsonGenerator json) {
+        checkoutWithoutToken(checkout, roster, json);
         ThreeDSecureJson.writeAction(checkout, json);
     }
 
-    public static void checkoutWithoutToken(Checkout checkout, JsonGenerator json) {
+    public static void checkoutWithoutToken(Checkout checkout, GatewayRoster roster, JsonGenerator json) {
         Order order = checkout.order();
         String status = switch (checkout.phase()) {
             case AUTHORIZING -> checkout.awaitsShopper() ? "requires_action" : "pending";
@@ -66,6 +72,9 @@ public final class Views {
                 json);
         json.writeStringProperty("shopper", order.shopper()).writeStringProperty("currency", order.currency());
         json.writeNumberProperty("timeout_s", order.timeoutS());
+        if (order.needsCard()) {
+            GatewayJson.write(checkout.gateway(), checkout.key(), roster, json);
+        }
         json.writeStringProperty("capture", order.manualCapture() ? "manual" : "automatic")
                 .writeArrayPropertyStart("legs");
         for (int i = 0; i < order.legs().size(); i++) {
@@ -117,7 +126,7 @@ public final class Views {
         NoteViews.refundNote(refund.note(), json);
     }
 
-    public static void payout(Payout payout, JsonGenerator json) {
+    public static void payout(Payout payout, GatewayRoster roster, JsonGenerator json) {
         boolean failed = payout.isFinal() && !payout.step().hasSucceeded();
         transfer(payout, payout.phase(), failed, json);
         json.writeStringProperty("seller", Saga.ownerOf(payout.key()))
@@ -126,6 +135,9 @@ public final class Views {
                 .writeStringProperty("created_at", Json.time(payout.createdAtMs()));
         finishedAt(payout.finishedAtMs(), json);
         NoteViews.declineCode(payout.step(), json);
+        if (!payout.step().isUnused()) {
+            GatewayJson.write(payout.gateway(), Saga.ownerOf(payout.key()), roster, json);
+        }
         if (payout.returnedAmount() > 0) {
             json.writeNumberProperty("returned_amount", payout.returnedAmount());
         }
@@ -168,7 +180,8 @@ public final class Views {
         return "e" + ledgerShard + '-' + position;
     }
 
-    public static void entry(int ledgerShard, long position, PostedEntry posted, JsonGenerator json) {
+    public static void entry(
+            int ledgerShard, long position, PostedEntry posted, GatewayRoster roster, JsonGenerator json) {
         Entry entry = posted.entry();
         json.writeStringProperty("id", entryId(ledgerShard, position))
                 .writeStringProperty("kind", Json.name(entry.kind()));
@@ -187,6 +200,7 @@ public final class Views {
             json.writeStringProperty("reason", adjustment.reason()).writeStringProperty("key", adjustment.keyName());
         }
         Json.optional(json, "gateway_operation", entry.operation());
+        GatewayJson.writeOf(entry, roster, json);
         Json.objects(
                 json,
                 "postings",

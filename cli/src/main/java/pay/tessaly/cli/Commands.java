@@ -19,6 +19,7 @@ import pay.tessaly.cli.local.RelayCommand;
 import pay.tessaly.cli.operate.ArchiveCommand;
 import pay.tessaly.cli.operate.CertsCommand;
 import pay.tessaly.cli.operate.ClusterCommand;
+import pay.tessaly.cli.operate.GatewaysCommand;
 import pay.tessaly.cli.operate.InitCommand;
 import pay.tessaly.cli.operate.IntakeCommand;
 import pay.tessaly.cli.operate.KeysCommand;
@@ -70,6 +71,7 @@ final class Commands {
                     ArchiveCommand.class,
                     CertsCommand.class,
                     KeysCommand.class,
+                    GatewaysCommand.class,
                     RotateWebhookSecretCommand.class,
                     CheckGatewayCommand.class,
                     StuckCommands.class,

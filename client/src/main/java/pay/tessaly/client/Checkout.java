@@ -26,6 +26,7 @@ public record Checkout(
         String shopper,
         String currency,
         List<Leg> legs,
+        @Nullable String gateway,
         @Nullable Instant holdExpiresAt,
         @Nullable Action action,
         @Nullable String declineCode,

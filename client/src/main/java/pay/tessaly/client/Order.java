@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What a checkout asks for.
  *
  * @param paymentMethod the gateway's token, never a card number. It may be empty if funding pays every leg whole
+ * @param paymentMethods in its place, a token for each of several gateways, in the order of preference
  */
 public record Order(
         String shopper,
@@ -28,7 +29,9 @@ public record Order(
         @JsonInclude(Include.NON_EMPTY) Map<String, String> metadata,
 
         @JsonProperty("three_d_secure") @JsonInclude(Include.NON_NULL) @Nullable
-        ThreeDSecure threeDSecure) {
+        ThreeDSecure threeDSecure,
+
+        @JsonInclude(Include.NON_EMPTY) List<PaymentMethod> paymentMethods) {
     public static final long DEFAULT_TIMEOUT_S = 900;
 
     /** One seller's part or one of the platform's, in minor units. The amount is gross and includes the tax, and the seller earns it less fee and tax. */
@@ -83,6 +86,14 @@ public record Order(
             URI returnUrl,
             @JsonInclude(Include.NON_NULL) @Nullable Long timeoutS) {}
 
+    /** A token, and the name of the gateway at which it works. */
+    public record PaymentMethod(String gateway, String token) {
+        @Override
+        public String toString() {
+            return "PaymentMethod[gateway=" + gateway + "]";
+        }
+    }
+
     public enum Capture {
         AUTOMATIC,
         MANUAL
@@ -91,25 +102,50 @@ public record Order(
     public Order {
         legs = List.copyOf(legs);
         metadata = Map.copyOf(metadata);
+        paymentMethods = List.copyOf(paymentMethods);
     }
 
     public Order(String shopper, String currency, String paymentMethod, List<Leg> legs) {
-        this(shopper, currency, paymentMethod, legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of(), null);
+        this(shopper, currency, paymentMethod, legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of(), null, List.of());
+    }
+
+    /** It goes to the first of these gateways that is healthy, and fails over to a later one. */
+    public Order(String shopper, String currency, List<PaymentMethod> paymentMethods, List<Leg> legs) {
+        this(shopper, currency, "", legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of(), null, paymentMethods);
     }
 
     /** The checkout stays authorized until it is captured or canceled. */
     public Order withManualCapture() {
-        return new Order(shopper, currency, paymentMethod, legs, Capture.MANUAL, timeoutS, metadata, threeDSecure);
+        return new Order(
+                shopper,
+                currency,
+                paymentMethod,
+                legs,
+                Capture.MANUAL,
+                timeoutS,
+                metadata,
+                threeDSecure,
+                paymentMethods);
     }
 
     /** The checkout is compensated if its captures aren't all confirmed by then. */
     public Order withTimeout(Duration timeout) {
-        return new Order(shopper, currency, paymentMethod, legs, capture, timeout.toSeconds(), metadata, threeDSecure);
+        return new Order(
+                shopper,
+                currency,
+                paymentMethod,
+                legs,
+                capture,
+                timeout.toSeconds(),
+                metadata,
+                threeDSecure,
+                paymentMethods);
     }
 
     /** Your own labels: up to 20, with 2,048 bytes in all. */
     public Order withMetadata(Map<String, String> labels) {
-        return new Order(shopper, currency, paymentMethod, legs, capture, timeoutS, labels, threeDSecure);
+        return new Order(
+                shopper, currency, paymentMethod, legs, capture, timeoutS, labels, threeDSecure, paymentMethods);
     }
 
     /** The gateway may challenge the shopper, who then comes back to this URL. */
@@ -122,7 +158,7 @@ public record Order(
     }
 
     private Order with(ThreeDSecure allowed) {
-        return new Order(shopper, currency, paymentMethod, legs, capture, timeoutS, metadata, allowed);
+        return new Order(shopper, currency, paymentMethod, legs, capture, timeoutS, metadata, allowed, paymentMethods);
     }
 
     public String toJson() {

@@ -13,6 +13,7 @@ public record Payout(
         String seller,
         String currency,
         long amount,
+        @Nullable String gateway,
         @Nullable String declineCode,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long returnedAmount) {
     public enum Status {

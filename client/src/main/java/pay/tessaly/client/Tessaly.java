@@ -140,6 +140,13 @@ public final class Tessaly implements AutoCloseable {
         return call("PUT", Paths.payout(seller, id), "", body, wait, Payout.class);
     }
 
+    /** Draws it on this gateway, whatever that holds. */
+    public Payout createPayout(String seller, String id, String currency, long amount, String gateway, Wait wait)
+            throws TessalyException, InterruptedException {
+        String body = JSON.writeValueAsString(Map.of("currency", currency, "amount", amount, "gateway", gateway));
+        return call("PUT", Paths.payout(seller, id), "", body, wait, Payout.class);
+    }
+
     public Payout getPayout(String seller, String id, Wait wait) throws TessalyException, InterruptedException {
         return call("GET", Paths.payout(seller, id), "", "", wait, Payout.class);
     }

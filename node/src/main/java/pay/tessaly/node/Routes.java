@@ -21,6 +21,7 @@ import pay.tessaly.api.finance.RunRoutes;
 import pay.tessaly.api.finance.StatementRoutes;
 import pay.tessaly.api.finance.TaxRoutes;
 import pay.tessaly.api.finance.VerifyRoute;
+import pay.tessaly.api.gateways.GatewayRoutes;
 import pay.tessaly.api.openapi.OpenApi;
 import pay.tessaly.api.operations.ClusterRoutes;
 import pay.tessaly.api.operations.IntakeRoutes;
@@ -43,7 +44,8 @@ final class Routes {
     private Routes() {}
 
     static List<Route> of(
-            ServerConfig config, Node node, NodeMeters meters, ResentPayments resent, List<Route> sandbox) {
+            ServerConfig config, Node node, NodeMeters meters, NodeGateways gateways, List<Route> sandbox) {
+        ResentPayments resent = new ResentPayments(gateways::on);
         List<Route> routes = new ArrayList<>(PaymentRoutes.all(resent));
         routes.addAll(LegRoutes.ALL);
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
@@ -52,6 +54,7 @@ final class Routes {
         routes.addAll(FullRefundCall.routes(resent));
         routes.addAll(SearchRoutes.ALL);
         routes.addAll(KeyRoutes.ALL);
+        routes.addAll(new GatewayRoutes(gateways.links(), gateways::on).routes());
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);
         routes.addAll(RestoreRoutes.all(node.archive().stores()));

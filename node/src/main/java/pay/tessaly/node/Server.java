@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import pay.tessaly.api.Api;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.operations.LossPause;
-import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
@@ -74,7 +73,7 @@ public final class Server {
                         node.settingsReach(),
                         config.node().lossConsent())
                 .start();
-        routes = Routes.of(config, node, meters, new ResentPayments(gateways::on), sandbox);
+        routes = Routes.of(config, node, meters, gateways, sandbox);
         api = new Api(node, config.adminKey(), routes);
     }
 

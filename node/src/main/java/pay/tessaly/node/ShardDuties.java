@@ -107,7 +107,8 @@ record ShardDuties(
                                 state.ownership(),
                                 config.seal(),
                                 receivers,
-                                EventViews::forWebhook));
+                                event -> EventViews.forWebhook(
+                                        event, site.gateways().roster())));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,11 +15,17 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
+import pay.tessaly.money.saga.GatewaySet;
 
-/** The secrets that the gateway's callbacks may be signed with: the current one and, for a while, the one before. */
+/**
+ * The secrets that callbacks may be signed with. A gateway may have its own. The others share the cluster's: the current one and, for a while,
+ * the one before.
+ */
 public final class CallbackSecrets {
     private static final Logger LOG = LoggerFactory.getLogger(CallbackSecrets.class);
     private static final String SETTING = "webhook-secret";
@@ -31,7 +38,7 @@ public final class CallbackSecrets {
     private static final String NEVER_ROTATED = CONFIGURED + ' ' + CONFIGURED + " 0";
 
     /** In place of a sealed secret: one that signs nothing. */
-    private static final String NONE = "?";
+    private static final String NONE = GatewayEntry.DISTRUSTED;
 
     /** For a restored cluster, whose secret may have leaked and been replaced since. It polls until it is given one. */
     public static final Map<String, String> DISTRUSTED = Map.of(SETTING, NONE + ' ' + NONE + " 0");
@@ -46,13 +53,42 @@ public final class CallbackSecrets {
     private final Seal seal;
     private volatile Opened opened;
 
+    /** By place. */
+    private final Map<Integer, Opened> ofGateways = new ConcurrentHashMap<>();
+
     public CallbackSecrets(WebhookSecret configured, Seal seal) {
         this.configured = configured;
         this.seal = seal;
         opened = new Opened(NEVER_ROTATED, configured, configured, 0);
     }
 
-    public boolean haveSigned(Exchange exchange) {
+    /** The gateways that may have sent the request. If any may, that is {@link GatewaySet#ALL}. */
+    public GatewaySet signersOf(Exchange exchange) {
+        boolean hasClusters = hasClustersSignature(exchange);
+        long wallMs = exchange.reactor().loop().wallMs();
+        GatewaySet signers = GatewaySet.NONE;
+        boolean isAny = true;
+        for (GatewayEntry entry : GatewayRoster.of(
+                        requireNonNull(exchange.reactor().view().settings().newest()))
+                .all()) {
+            boolean hasSigned =
+                    entry.sealedSecret().isEmpty() ? hasClusters : hasSigned(secretOf(entry), exchange, wallMs);
+            signers = hasSigned ? signers.with(entry.place()) : signers;
+            isAny &= hasSigned;
+        }
+        return isAny ? GatewaySet.ALL : signers;
+    }
+
+    private @Nullable WebhookSecret secretOf(GatewayEntry entry) {
+        Opened known = ofGateways.get(entry.place());
+        if (known == null || !known.setting.equals(entry.sealedSecret())) {
+            known = new Opened(entry.sealedSecret(), open(entry.sealedSecret()), null, 0);
+            ofGateways.put(entry.place(), known);
+        }
+        return known.current;
+    }
+
+    private boolean hasClustersSignature(Exchange exchange) {
         String setting = setting(exchange);
         Opened now = opened;
         if (!now.setting.equals(setting)) {

@@ -9,6 +9,7 @@ import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.backoffice.events.WebhookSuspension;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.backup.Manifest;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.Intake;
 
@@ -31,6 +32,9 @@ public final class RestoredSettings {
     public static Map<String, String> forRecovery(Placement old, long copiedAtMs) {
         Map<String, String> settings = new TreeMap<>(ApiKey.suspendAll(old.settings()));
         settings.putAll(CallbackSecrets.DISTRUSTED);
+        GatewayRoster.of(old).all().stream()
+                .filter(gateway -> !gateway.sealedSecret().isEmpty())
+                .forEach(gateway -> settings.putAll(gateway.distrusted().asSetting()));
         settings.putAll(WebhookSuspension.ofAll(old));
         // A cluster that hadn't resumed may know no more than its own backup did.
         long knownUpToMs = RecoveryStage.of(old).hasResumed() ? copiedAtMs : RecoveryStage.backupAtMs(old);

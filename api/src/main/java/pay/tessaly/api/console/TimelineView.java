@@ -26,7 +26,7 @@ import tools.jackson.core.JsonGenerator;
 record TimelineView(Exchange exchange, Inspection inspection) {
     void summary(JsonGenerator json) {
         Checkout checkout = inspection.checkout();
-        Views.checkoutFor(exchange.key()).accept(checkout, json);
+        Views.checkoutFor(exchange).accept(checkout, json);
         json.writeNumberProperty("total", checkout.order().grossTotal());
         if (!checkout.isFinal()) {
             Cause.of(

@@ -16,6 +16,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
@@ -108,7 +109,10 @@ public final class EventFeed implements FeedPager.Feed<Event> {
                     json,
                     "events",
                     ReleaseOrder.beforeLaterRefunds(page.items()),
-                    event -> event.view(EventViews::of, placement.settings()).write(json));
+                    event -> event.view(
+                                    each -> EventViews.of(each, GatewayRoster.of(exchange.placement())),
+                                    placement.settings())
+                            .write(json));
             json.writeStringProperty("next", page.next().text(placement)).writeBooleanProperty("more", page.more());
         })));
     }

@@ -2,6 +2,7 @@ package pay.tessaly.api.events;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
 import java.util.function.BiConsumer;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.LegView;
@@ -12,6 +13,7 @@ import pay.tessaly.api.reconcile.LateFactRoute;
 import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
@@ -31,16 +33,21 @@ public final class EventViews {
 
     private EventViews() {}
 
-    static Event.View of(Event event) {
-        return view(event, Views::checkout);
+    static Event.View of(Event event, GatewayRoster roster) {
+        return view(event, roster, (checkout, json) -> Views.checkout(checkout, roster, json));
+    }
+
+    static long timeOf(Event event) {
+        return of(event, GatewayRoster.in(Map.of())).atMs();
     }
 
     /** A webhook's receiver has shown no key, and a payment token can be charged again. */
-    public static Event.View forWebhook(Event event) {
-        return view(event, Views::checkoutForWebhook);
+    public static Event.View forWebhook(Event event, GatewayRoster roster) {
+        return view(event, roster, (checkout, json) -> Views.checkoutForWebhook(checkout, roster, json));
     }
 
-    private static Event.View view(Event event, BiConsumer<Checkout, JsonGenerator> showCheckout) {
+    private static Event.View view(
+            Event event, GatewayRoster roster, BiConsumer<Checkout, JsonGenerator> showCheckout) {
         Decoder in = new Decoder(event.value());
         String key = event.key();
         return switch (event.kind()) {
@@ -83,12 +90,12 @@ public final class EventViews {
                         left ? "payout." + Json.name(payout.phase()) : "payout.failed",
                         payout.version() > FIRST_RETURN_VERSION ? key + ' ' + payout.version() : key,
                         payout.changedAtMs(),
-                        json -> Views.payout(payout, json));
+                        json -> Views.payout(payout, roster, json));
             }
             case Stored.LATE_FACT -> {
                 LateFact fact = LateFact.read(in);
                 yield new Event.View(
-                        Event.typeOf(fact), key, fact.bookedAtMs(), json -> LateFactRoute.view(fact, json));
+                        Event.typeOf(fact), key, fact.bookedAtMs(), json -> LateFactRoute.view(fact, roster, json));
             }
             case Stored.BREAK -> {
                 Break found = Break.read(in);
@@ -96,7 +103,7 @@ public final class EventViews {
                         found.isOpen() ? "break.opened" : "break.resolved",
                         found.id() + ' ' + found.foundAtMs() + ' ' + found.version(),
                         found.isOpen() ? found.foundAtMs() : found.changedAtMs(),
-                        json -> BreakRoutes.view(found, json));
+                        json -> BreakRoutes.view(found, roster, json));
             }
             case Stored.RELEASED_FUNDS, Stored.RELEASE_EVENT -> {
                 Funds funds = event.kind() == Stored.RELEASED_FUNDS ? Funds.read(in) : Funds.readEvent(event.key(), in);

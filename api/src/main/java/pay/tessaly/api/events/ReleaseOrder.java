@@ -163,8 +163,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
             return true;
         }
         return unread.more()
-                && (events.isEmpty()
-                        || EventViews.of(events.getLast()).atMs() <= funds.releasedAtMs() + CLOCKS_APART_MS);
+                && (events.isEmpty() || EventViews.timeOf(events.getLast()) <= funds.releasedAtMs() + CLOCKS_APART_MS);
     }
 
     private static boolean precedes(Event event, Funds funds) {
@@ -172,7 +171,7 @@ record ReleaseOrder(Exchange exchange, EventFeed feed, ToLongFunction<Shard> rea
             case Stored.CHECKOUT -> event.key().equals(funds.checkout());
             case Stored.ENDED_LEG -> event.key().equals(EndedLeg.key(funds.checkout(), funds.seller()));
             case Stored.REFUND ->
-                isRefundOf(event, funds) && EventViews.of(event).atMs() <= funds.releasedAtMs() + CLOCKS_APART_MS;
+                isRefundOf(event, funds) && EventViews.timeOf(event) <= funds.releasedAtMs() + CLOCKS_APART_MS;
             default -> false;
         };
     }

@@ -14,6 +14,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.finance.FinanceCommand;
@@ -150,6 +151,11 @@ public final class AdjustmentRoutes {
         PlacedEntry placed = PlacedEntry.read(answer);
         exchange.json(
                 200,
-                json -> Views.entry(Ledgers.of(exchange, seller).index(), placed.position(), placed.posted(), json));
+                json -> Views.entry(
+                        Ledgers.of(exchange, seller).index(),
+                        placed.position(),
+                        placed.posted(),
+                        GatewayRoster.of(exchange.placement()),
+                        json));
     }
 }

@@ -8,6 +8,7 @@ import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -144,6 +145,7 @@ final class CheckoutEntries {
                                 each.getKey().ledgerShard,
                                 each.getKey().position,
                                 each.getValue().posted(),
+                                GatewayRoster.of(exchange.placement()),
                                 json)));
     }
 }

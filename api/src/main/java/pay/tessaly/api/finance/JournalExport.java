@@ -9,6 +9,7 @@ import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.JournalPage;
 import pay.tessaly.engine.query.Query;
@@ -67,9 +68,10 @@ public final class JournalExport {
                 closed -> pager.read(page -> {
                     String next = page.next().text(exchange.placement());
                     String after = target.parameter("after");
+                    GatewayRoster roster = GatewayRoster.of(exchange.placement());
                     exchange.respondInBulk(() -> csv
                             ? asCsv(page, after == null || after.isEmpty(), major, next)
-                            : asJson(page, closed, next));
+                            : asJson(page, closed, next, roster));
                 }));
     }
 
@@ -82,7 +84,7 @@ public final class JournalExport {
         return Csv.page(rows, page.more() ? next : "");
     }
 
-    private static Response asJson(FeedPager.Page<Found> page, boolean closed, String next) {
+    private static Response asJson(FeedPager.Page<Found> page, boolean closed, String next, GatewayRoster roster) {
         return new Response(200, Headers.JSON, Json.object(json -> {
             if (closed) {
                 json.writeBooleanProperty("closed", true);
@@ -91,7 +93,7 @@ public final class JournalExport {
                     json,
                     "entries",
                     page.items(),
-                    each -> Views.entry(each.ledgerShard, each.row.position(), each.row.posted(), json));
+                    each -> Views.entry(each.ledgerShard, each.row.position(), each.row.posted(), roster, json));
             json.writeStringProperty("next", next).writeBooleanProperty("more", page.more());
         }));
     }

@@ -40,7 +40,7 @@ public final class RunReports {
                         new Query.ShardTotals(),
                         byCurrency -> exchange.json(200, json -> {
                             Progress sum = Progress.sum(steps);
-                            RunRoutes.show(terms, json);
+                            RunRoutes.show(exchange, terms, json);
                             RunRoutes.show("due", sum.of(Progress.Fate.PENDING), json);
                             RunRoutes.show("held", sum.of(Progress.Fate.HELD), json);
                             showCover(

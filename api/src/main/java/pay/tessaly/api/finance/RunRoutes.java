@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Set;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -44,7 +46,10 @@ public final class RunRoutes {
 
     private static void start(Exchange exchange) {
         String id = id(exchange, Run.MAX_ID_CHARS);
-        write(exchange, new FinanceCommand.StartRun(id, terms(exchange.body(Set.of("currency", "minimum")))));
+        write(
+                exchange,
+                new FinanceCommand.StartRun(
+                        id, terms(exchange, exchange.body(Set.of("currency", "minimum", "gateway")))));
     }
 
     private static void cancel(Exchange exchange) {
@@ -55,7 +60,7 @@ public final class RunRoutes {
     private static void write(Exchange exchange, FinanceCommand command) {
         Ledgers.write(exchange, Ledgers.home(exchange), command, answer -> {
             Run run = Run.read(answer);
-            Runnable respond = () -> exchange.json(run.isFinal() ? 200 : 202, json -> show(run, json));
+            Runnable respond = () -> exchange.json(run.isFinal() ? 200 : 202, json -> show(exchange, run, json));
             if (command instanceof FinanceCommand.CancelRun && !run.isFinal()) {
                 NoticeWait.await(exchange, respond);
             } else {
@@ -68,7 +73,7 @@ public final class RunRoutes {
         Ledgers.askHome(exchange, Subject.RUN.of(exchange.id(3, "id")), answer -> {
             Run run = Run.read(answer);
             if (run.isFinal()) {
-                exchange.json(200, json -> show(run, json));
+                exchange.json(200, json -> show(exchange, run, json));
             } else {
                 exchange.readAll(
                         ShardKinds.LEDGER,
@@ -83,7 +88,7 @@ public final class RunRoutes {
         answers.forEach(answer -> parts.add(Progress.read(answer)));
         boolean held = answers.stream().anyMatch(Decoder::flag);
         exchange.json(200, json -> {
-            show(run, json);
+            show(exchange, run, json);
             progress(Progress.sum(parts), json.writeBooleanProperty("on_hold", held));
         });
     }
@@ -92,14 +97,14 @@ public final class RunRoutes {
         Ledgers.askHome(
                 exchange,
                 Subject.RUNS.page(Ledgers.after(exchange), Ledgers.limit(exchange)),
-                page -> Ledgers.showPage(exchange, "runs", page, Run::read, RunRoutes::show));
+                page -> Ledgers.showPage(exchange, "runs", page, Run::read, (run, json) -> show(exchange, run, json)));
     }
 
-    private static void show(Run run, JsonGenerator json) {
+    private static void show(Exchange exchange, Run run, JsonGenerator json) {
         String ending = run.canceled() ? "canceled" : "completed";
         String going = run.canceled() ? "canceling" : "running";
         json.writeStringProperty("id", run.id()).writeStringProperty("status", run.isFinal() ? ending : going);
-        show(run.terms(), json);
+        show(exchange, run.terms(), json);
         Json.optional(json, "schedule", run.schedule());
         json.writeStringProperty("payout_id", Run.PAYOUT_PREFIX + run.id())
                 .writeStringProperty("created_at", Json.time(run.createdAtMs()));
@@ -122,12 +127,12 @@ public final class RunRoutes {
 
     private static void addSchedule(Exchange exchange) {
         String id = id(exchange, Schedule.MAX_ID_CHARS);
-        Fields body = exchange.body(Set.of("currency", "minimum", "every_s", "first_at"));
+        Fields body = exchange.body(Set.of("currency", "minimum", "gateway", "every_s", "first_at"));
         long firstAtMs = body.has("first_at") ? Times.startMs("first_at", body.text("first_at")) : 0;
         if (body.has("first_at") && firstAtMs <= 0) {
             throw body.invalid("first_at", "must be after 1970");
         }
-        var plan = new Schedule.Plan(terms(body), body.whole("every_s", 1, MAX_EVERY_S) * 1000, firstAtMs);
+        var plan = new Schedule.Plan(terms(exchange, body), body.whole("every_s", 1, MAX_EVERY_S) * 1000, firstAtMs);
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.SCHEDULE.of(id)))
                 .check(
                         () -> requireTimesIfRestored(exchange, body),
@@ -171,26 +176,32 @@ public final class RunRoutes {
                 answer -> exchange.json(
                         200,
                         json -> Json.objects(
-                                json, "schedules", answer.list(Schedule::read), each -> show(each, json))));
+                                json, "schedules", answer.list(Schedule::read), each -> show(exchange, each, json))));
     }
 
     private static void showSchedule(Exchange exchange, Decoder answer) {
-        exchange.json(200, json -> show(Schedule.read(answer), json));
+        exchange.json(200, json -> show(exchange, Schedule.read(answer), json));
     }
 
-    private static void show(Schedule schedule, JsonGenerator json) {
+    private static void show(Exchange exchange, Schedule schedule, JsonGenerator json) {
         json.writeStringProperty("id", schedule.id())
                 .writeStringProperty("status", schedule.stopped() ? "stopped" : "active");
-        show(schedule.plan().terms(), json);
+        show(exchange, schedule.plan().terms(), json);
         json.writeNumberProperty("every_s", schedule.plan().everyMs() / 1000);
         Json.optional(json, "next_at", schedule.stopped() ? "" : Json.time(schedule.nextAtMs()));
     }
 
-    private static Terms terms(Fields body) {
-        return new Terms(body.currency("currency"), body.whole("minimum", 0, Split.MAX_AMOUNT, 0));
+    private static Terms terms(Exchange exchange, Fields body) {
+        return new Terms(
+                body.currency("currency"),
+                body.whole("minimum", 0, Split.MAX_AMOUNT, 0),
+                GatewayJson.wanted(exchange, body));
     }
 
-    static void show(Terms terms, JsonGenerator json) {
+    static void show(Exchange exchange, Terms terms, JsonGenerator json) {
+        if (terms.gateway().isRecorded()) {
+            GatewayJson.write(terms.gateway(), "", GatewayRoster.of(exchange.placement()), json);
+        }
         json.writeStringProperty("currency", terms.currency()).writeNumberProperty("minimum", terms.minimum());
     }
 

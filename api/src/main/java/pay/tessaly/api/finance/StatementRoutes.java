@@ -10,6 +10,7 @@ import pay.tessaly.api.Target;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.payout.Payout;
@@ -91,6 +92,11 @@ public final class StatementRoutes {
                 exchange,
                 Ledgers.of(exchange, seller),
                 new LedgerQuery.Payouts(seller, Ledgers.after(exchange), Ledgers.limit(exchange)),
-                page -> Ledgers.showPage(exchange, "payouts", page, in -> Payout.read(in.text(), in), Views::payout));
+                page -> Ledgers.showPage(
+                        exchange,
+                        "payouts",
+                        page,
+                        in -> Payout.read(in.text(), in),
+                        (payout, json) -> Views.payout(payout, GatewayRoster.of(exchange.placement()), json)));
     }
 }

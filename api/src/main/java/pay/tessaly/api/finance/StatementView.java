@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.journal.Account;
@@ -49,7 +50,7 @@ record StatementView(
         balances("opening", page.opening(), json);
         balances("closing", page.closing(), json);
         Json.objects(json, "entries", lines(), line -> {
-            Views.entry(ledgerShard, line.placed.position(), line.placed.posted(), json);
+            Views.entry(ledgerShard, line.placed.position(), line.placed.posted(), GatewayRoster.of(placement), json);
             balances("balance", line.after, json.writeNumberProperty("payable_change", line.change));
         });
         Ledgers.next(next(), json);

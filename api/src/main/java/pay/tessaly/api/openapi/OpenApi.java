@@ -35,6 +35,7 @@ public final class OpenApi {
             "payout-runs",
             "reconciliation",
             "events",
+            "gateways",
             "operations",
             "console");
     static final String SCHEMAS = "#/components/schemas/";

@@ -15,6 +15,7 @@ import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 
 /** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. */
@@ -26,7 +27,8 @@ public record CallbackRoute(CallbackSecrets secrets) {
     }
 
     private void handle(Exchange exchange) {
-        if (!secrets.haveSigned(exchange)) {
+        GatewaySet signers = secrets.signersOf(exchange);
+        if (signers.isEmpty()) {
             throw new Problem(
                     401,
                     "bad_signature",
@@ -39,13 +41,14 @@ public record CallbackRoute(CallbackSecrets secrets) {
             exchange.respond(TAKEN);
             return;
         }
-        Runnable bookLateFact = () -> LateFactCallbacks.take(exchange, operation, ref, () -> exchange.respond(TAKEN));
+        Runnable bookLateFact =
+                () -> LateFactCallbacks.take(exchange, operation, ref, signers, () -> exchange.respond(TAKEN));
         if (operation.isLateFact()) {
             bookLateFact.run();
         } else if (operation.gatewayResult() instanceof GatewayResult.Decided decided) {
             exchange.write(
                     exchange.placement().owner(ShardKinds.of(ref), ref.owner()),
-                    new Callback(decided.toOutcome(ref), operation.fingerprint()),
+                    new Callback(decided.toOutcome(ref), operation.fingerprint(), signers),
                     _ -> bookLateFact.run());
         } else {
             exchange.respond(TAKEN);

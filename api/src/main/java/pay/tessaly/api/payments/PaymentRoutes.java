@@ -5,18 +5,20 @@ import java.util.Set;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.FundingJson;
+import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.ThreeDSecureJson;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.backoffice.payouts.OtherHoldings;
-import pay.tessaly.engine.gateway.GatewaySettings;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Allocation;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -32,6 +34,7 @@ public final class PaymentRoutes {
             "shopper",
             "currency",
             "payment_method",
+            GatewayJson.METHODS,
             "legs",
             "timeout_s",
             "capture",
@@ -83,11 +86,12 @@ public final class PaymentRoutes {
         call.requireRoom();
         Fields body = exchange.body(ORDER_FIELDS);
         Order plain = order(exchange, body);
-        if (!body.has("payment_method") && plain.needsCard()) {
+        List<PaymentMethod> methods = GatewayJson.methods(exchange, body);
+        if (!body.has("payment_method") && methods.isEmpty() && plain.needsCard()) {
             throw body.invalid("payment_method", "is missing, and is needed unless funding pays every leg whole");
         }
         boolean allowsChallenge = body.has(ThreeDSecureJson.FIELD);
-        Order order = allowsChallenge ? plain.with(ThreeDSecureJson.read(body)) : plain;
+        Order order = (allowsChallenge ? plain.with(ThreeDSecureJson.read(body)) : plain).withMethods(methods);
         if (allowsChallenge) {
             call.stopAtChallenge();
         }
@@ -98,12 +102,14 @@ public final class PaymentRoutes {
                     Valid.requireNoCardNumber("id", exchange.target().segment(3));
                     Valid.requireNoCardNumber("shopper", order.shopper());
                     Valid.requireToken("payment_method", order.paymentMethod());
+                    methods.forEach(method -> Valid.requireToken("a token of " + GatewayJson.METHODS, method.token()));
                     Notes.requireNoCardNumber(order.metadata());
                     LegFields.requireNoCardNumber(order);
                 },
                 saved -> saved.order().meansSameAs(order),
                 () -> call.write(
-                        new CheckoutCommand.Submit(exchange.target().segment(3), order, originOfOrder(exchange), false),
+                        new CheckoutCommand.Submit(
+                                exchange.target().segment(3), order, originOfOrder(exchange, methods), false),
                         resent));
     }
 
@@ -165,13 +171,14 @@ public final class PaymentRoutes {
 
     private static void payOut(Exchange exchange, ResentPayments resent) {
         SagaCall<Payout> call = payout(exchange);
-        Fields body = exchange.body(Set.of("currency", "amount"));
+        Fields body = exchange.body(Set.of("currency", "amount", "gateway"));
         String seller = exchange.target().segment(3);
         String id = exchange.target().segment(5);
         String currency = body.currency("currency");
         long amount = body.amount("amount");
         Origin origin =
                 Origin.by(exchange.keyName()).readableAt(exchange.placement().featureLevel());
+        GatewayNumber wanted = GatewayJson.wanted(exchange, body);
         int shard = exchange.placement().owner(ShardKinds.LEDGER, seller).id();
         call.checkIfNew(
                 () -> Valid.requireNoCardNumber("id", id),
@@ -180,14 +187,19 @@ public final class PaymentRoutes {
                         exchange.reactor(),
                         shard,
                         currency,
-                        elsewhere -> exchange.run(() -> call.write(
-                                new LedgerCommand.PayOut(seller, id, currency, amount, origin, elsewhere), resent))));
+                        elsewhere -> exchange.run(() -> {
+                            var asked = new LedgerCommand.PayOut(seller, id, currency, amount, origin, elsewhere);
+                            call.write(wanted.isRecorded() ? asked.at(wanted) : asked, resent);
+                        })));
     }
 
-    private static Origin originOfOrder(Exchange exchange) {
-        int gateways = GatewaySettings.count(exchange.placement().settings());
+    /** With the gateway that it prefers. The shard's leader may choose another. */
+    private static Origin originOfOrder(Exchange exchange, List<PaymentMethod> methods) {
+        int gateways = GatewayRoster.of(exchange.placement()).founded();
         return new Origin(
-                        GatewayNumber.usualFor(exchange.target().segment(3), gateways),
+                        methods.isEmpty()
+                                ? GatewayNumber.usualFor(exchange.target().segment(3), gateways)
+                                : methods.getFirst().gateway(),
                         Requester.of(exchange.keyName(), ""))
                 .readableAt(exchange.placement().featureLevel());
     }
@@ -199,7 +211,7 @@ public final class PaymentRoutes {
                 exchange.placement().owner(ShardKinds.CHECKOUT, id),
                 id,
                 Checkout::read,
-                Views.checkoutFor(exchange.key()));
+                Views.checkoutFor(exchange));
     }
 
     private static SagaCall<Refund> refund(Exchange exchange) {
@@ -219,6 +231,6 @@ public final class PaymentRoutes {
                 exchange.placement().owner(ShardKinds.LEDGER, seller),
                 Saga.key(seller, exchange.id(5, "id")),
                 Payout::read,
-                Views::payout);
+                (payout, json) -> Views.payout(payout, GatewayRoster.of(exchange.placement()), json));
     }
 }

@@ -16,6 +16,7 @@ import pay.tessaly.backoffice.search.Term;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
@@ -97,7 +98,7 @@ public final class SearchRoutes {
                     json,
                     "checkouts",
                     page.sagas(),
-                    each -> Views.foundCheckoutFor(exchange.key()).accept((Checkout) each, json));
+                    each -> Views.foundCheckoutFor(exchange).accept((Checkout) each, json));
             page.writePaging(json.writeBooleanProperty("complete", page.isComplete()));
         });
     }
@@ -120,7 +121,11 @@ public final class SearchRoutes {
                     ended,
                     take.andThen(_ -> exchange.json(
                             200,
-                            json -> Json.objects(json, "payouts", found.values(), each -> Views.payout(each, json)))));
+                            json -> Json.objects(
+                                    json,
+                                    "payouts",
+                                    found.values(),
+                                    each -> Views.payout(each, GatewayRoster.of(exchange.placement()), json)))));
         });
     }
 

@@ -4,11 +4,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FundingJson;
+import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
@@ -51,7 +53,7 @@ public final class BreakRoutes {
                             Break::read,
                             Break::number,
                             Break::foundAtMs,
-                            BreakRoutes::view)
+                            (shown, json) -> view(shown, GatewayRoster.of(exchange.placement()), json))
                     .answer(exchange);
             return;
         }
@@ -61,7 +63,7 @@ public final class BreakRoutes {
                         (after, limit) -> new ReconcileQuery.ListBreaks(after, onlyOpen, limit),
                         Break::read,
                         Break::id,
-                        BreakRoutes::view)
+                        (shown, json) -> view(shown, GatewayRoster.of(exchange.placement()), json))
                 .answer(exchange);
     }
 
@@ -96,12 +98,20 @@ public final class BreakRoutes {
                                         .loop()
                                         .schedule(POSTING_POLL_MS, () -> show(exchange, id, pollsLeft - 1));
                             } else {
-                                exchange.json(posting && !exchange.isRead() ? 202 : 200, json -> view(found, json));
+                                exchange.json(
+                                        posting && !exchange.isRead() ? 202 : 200,
+                                        json -> view(found, GatewayRoster.of(exchange.placement()), json));
                             }
                         }));
     }
 
-    public static void view(Break shown, JsonGenerator json) {
+    public static void view(Break shown, GatewayRoster roster, JsonGenerator json) {
+        view(shown, json);
+        GatewayJson.writeIfKnown(
+                "gateway_name", shown.difference().gateway(), shown.difference().owner(), roster, json);
+    }
+
+    private static void view(Break shown, JsonGenerator json) {
         Difference difference = shown.difference();
         Movement.Type type = difference.either().type();
         json.writeStringProperty("id", shown.id())

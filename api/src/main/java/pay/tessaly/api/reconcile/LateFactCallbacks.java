@@ -2,30 +2,67 @@ package pay.tessaly.api.reconcile;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.FeedRows;
 import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
 
 /** Books the late fact that a callback may tell of. Whether it is one is for the shard to say, by the fact's parent. */
 public final class LateFactCallbacks {
     private LateFactCallbacks() {}
 
     /** A decline is saved before the callback is answered. It is a late fact if that very operation turns out to have succeeded. */
-    public static void take(Exchange exchange, GatewayOperation operation, OperationRef ref, Runnable then) {
+    public static void take(
+            Exchange exchange, GatewayOperation operation, OperationRef ref, GatewaySet signers, Runnable then) {
         Movement fact = factIn(operation);
         if (fact == null
                 || !exchange.placement().featureLevel().atLeast(fact.type().since())) {
             then.run();
             return;
         }
-        exchange.write(
-                exchange.placement().owner(ShardKinds.of(ref), ref.owner()),
-                PartTag.RECONCILIATION.address(new ReconcileCommand.TakeBack(fact, ref)),
-                _ -> then.run());
+        Shard shard = exchange.placement().owner(ShardKinds.of(ref), ref.owner());
+        Runnable book = () -> exchange.write(
+                shard, PartTag.RECONCILIATION.address(new ReconcileCommand.TakeBack(fact, ref)), _ -> then.run());
+        if (signers.equals(GatewaySet.ALL)) {
+            book.run();
+            return;
+        }
+        // No gateway may speak for another's payments.
+        boolean isPayout = ref.kind() == OperationRef.Kind.PAYOUT;
+        String key = isPayout ? Saga.key(ref.owner(), ref.part()) : ref.owner();
+        exchange.reactor()
+                .router()
+                .read(
+                        shard.id(),
+                        new Query.Find(key, Query.Until.NOW, 0),
+                        0,
+                        answer -> exchange.run(() -> {
+                            Decoder saga = Exchange.body(answer);
+                            if (saga.choice(Verdict.ALL) != Verdict.OK) {
+                                book.run();
+                                return;
+                            }
+                            GatewayNumber gateway = isPayout
+                                    ? Payout.read(key, saga).gateway()
+                                    : Checkout.read(key, saga).gateway();
+                            (signers.has(GatewayRoster.of(exchange.placement()).placeOf(gateway, ref.owner()))
+                                            ? book
+                                            : then)
+                                    .run();
+                        }));
     }
 
     /** What has no parent or isn't understood is left to the feed. */

@@ -2,9 +2,11 @@ package pay.tessaly.api.reconcile;
 
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FundingJson;
+import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
@@ -24,7 +26,7 @@ public final class LateFactRoute {
                             LateFact::read,
                             LateFact::number,
                             LateFact::bookedAtMs,
-                            LateFactRoute::view)
+                            (fact, json) -> view(fact, GatewayRoster.of(exchange.placement()), json))
                     .answer(exchange);
         } else {
             requireCursor(
@@ -35,7 +37,7 @@ public final class LateFactRoute {
                                     ReconcileQuery.ListLateFacts::new,
                                     LateFact::read,
                                     LateFact::id,
-                                    LateFactRoute::view)
+                                    (fact, json) -> view(fact, GatewayRoster.of(exchange.placement()), json))
                             .answer(exchange));
         }
     }
@@ -60,7 +62,13 @@ public final class LateFactRoute {
         });
     }
 
-    public static void view(LateFact fact, JsonGenerator json) {
+    public static void view(LateFact fact, GatewayRoster roster, JsonGenerator json) {
+        view(fact, json);
+        GatewayJson.writeIfKnown(
+                "gateway", fact.booked().gateway(), fact.booked().owner(), roster, json);
+    }
+
+    private static void view(LateFact fact, JsonGenerator json) {
         Movement movement = fact.booked().movement();
         json.writeStringProperty("id", fact.id())
                 .writeStringProperty("type", Json.name(movement.type()))

@@ -47,7 +47,7 @@ calls:
     summary: Send a seller some of their payable balance
     description: A payout that the balance doesn't cover is saved as failed.
     query: [wait]
-    body: Money
+    body: PayoutRequest
     answers: {200: Payout, 202: Payout}
   GET /v1/sellers/{seller}/payouts/{id}:
     operationId: getPayout
@@ -77,6 +77,7 @@ schemas:
       three_d_secure: {$ref: ThreeDSecure}
       capture: {$ref: Capture}
       metadata: {$ref: Metadata}
+      payment_methods: {type: array, minItems: 1, maxItems: 8, items: {$ref: PaymentMethod}, description: "In place of payment_method, in the order of preference."}
   ThreeDSecure:
     type: object
     description: Lets the gateway challenge the shopper. Without it, a card that needs a challenge is declined.
@@ -141,6 +142,8 @@ schemas:
         format: date-time
         description: While a manual checkout waits for its capture, when it is voided instead. `timeout_s` starts at the capture.
       finished_at: {$ref: Time}
+      gateway: {type: string, description: The one in use. It can change only while the status is pending.}
+      payment_methods: {type: array, items: {$ref: PaymentMethod}, description: Left out wherever payment_method is.}
   Leg:
     type: object
     required: [amount, fee, tax, status]
@@ -214,6 +217,7 @@ schemas:
       created_at: {$ref: Time}
       finished_at: {$ref: Time}
       returned_amount: {$ref: Amount}
+      gateway: {type: string, description: The one that was asked to pay it.}
   PayoutPage:
     type: object
     required: [payouts, more]

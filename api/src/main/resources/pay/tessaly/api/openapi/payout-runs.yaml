@@ -93,6 +93,7 @@ schemas:
     properties:
       currency: {$ref: Currency}
       minimum: {$ref: Part}
+      gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   PayoutRun:
     type: object
     required: [id, status, currency, minimum, payout_id, created_at]
@@ -114,6 +115,7 @@ schemas:
       declined: {$ref: Tally}
       held: {$ref: Tally}
       id_taken: {$ref: Tally}
+      gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   Tally:
     type: object
     required: [count, amount]
@@ -159,6 +161,7 @@ schemas:
       minimum: {$ref: Part}
       every_s: {type: integer, minimum: 1, maximum: 31622400}
       first_at: {type: string, description: A time or a UTC day. The default is one interval from now.}
+      gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   PayoutSchedule:
     type: object
     required: [id, status, currency, minimum, every_s]
@@ -169,6 +172,7 @@ schemas:
       minimum: {$ref: Part}
       every_s: {type: integer}
       next_at: {$ref: Time}
+      gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   PayoutSchedules:
     type: object
     required: [schedules]

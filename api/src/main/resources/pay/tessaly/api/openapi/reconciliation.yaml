@@ -70,6 +70,8 @@ schemas:
       problem: {type: string}
       balances: {type: array, items: {$ref: GatewayBalance}, description: "What this gateway holds, by the rows of its own feed, its late failures and its resolved unknown rows."}
       balances_up_to: {$ref: Count}
+      gateway: {type: string, description: Its name.}
+      retired: {type: boolean, description: Its problem is then no objection.}
   GatewayBalance:
     type: object
     required: [currency, amount]
@@ -106,6 +108,7 @@ schemas:
       resolved_at: {$ref: Time}
       note: {type: string}
       key: {$ref: KeyName}
+      gateway_name: {type: string, description: Left out where that is not known.}
   BreakPage:
     type: object
     required: [breaks]
@@ -140,6 +143,7 @@ schemas:
       currency: {$ref: Currency}
       amount: {type: integer, format: int64, description: Negative only for a bank transfer that leaves the gateway.}
       booked_at: {$ref: Time}
+      gateway: {type: string, description: Left out where that is not known.}
   LateFactPage:
     type: object
     required: [late_facts]

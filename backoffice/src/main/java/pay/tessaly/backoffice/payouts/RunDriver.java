@@ -2,11 +2,12 @@ package pay.tessaly.backoffice.payouts;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntBiFunction;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -19,6 +20,7 @@ import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.finance.Sweep;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Reply;
 
 /**
@@ -47,7 +49,7 @@ public final class RunDriver {
     private final Leader leader;
     private final int shard;
     private final Finance finance;
-    private final IntUnaryOperator takeSpare;
+    private final ToIntBiFunction<GatewayNumber, Integer> takeSpare;
     private final NoticeCourier courier;
     private int runsPolled;
     private long pollDueMs = Long.MIN_VALUE;
@@ -62,7 +64,12 @@ public final class RunDriver {
     private boolean ended;
 
     /** @param takeSpare says how many of the payouts that a step wants may start now */
-    public RunDriver(Reactor reactor, Leader leader, int shard, Finance finance, IntUnaryOperator takeSpare) {
+    public RunDriver(
+            Reactor reactor,
+            Leader leader,
+            int shard,
+            Finance finance,
+            ToIntBiFunction<GatewayNumber, Integer> takeSpare) {
         this.reactor = reactor;
         this.leader = leader;
         this.shard = shard;
@@ -101,7 +108,10 @@ public final class RunDriver {
 
     private void step() {
         Sweep sweep = finance.sweeps().open().stream()
-                .filter(Sweep::hasAccountsLeft)
+                .filter(each -> each.hasAccountsLeft()
+                        && !GatewayRoster.of(reactor.view().newest())
+                                .payers(each.gateway())
+                                .isEmpty())
                 .findFirst()
                 .orElse(null);
         stepping = !ended && sweep != null && !finance.holds().stopAll();
@@ -118,7 +128,7 @@ public final class RunDriver {
         long payouts = Math.min(
                 MAX_PENDING_PAYOUTS / shards - pending,
                 Math.clamp(MAX_PAYOUTS_PER_S * STEP_MS / 1000 / shards, 1, MAX_STEP_PAYOUTS));
-        int granted = leader.holdsLease() ? takeSpare.applyAsInt((int) payouts) : 0;
+        int granted = leader.holdsLease() ? takeSpare.applyAsInt(sweep.gateway(), (int) payouts) : 0;
         if (granted > 0) {
             propose(sweep.advance(granted, elsewhere));
         }

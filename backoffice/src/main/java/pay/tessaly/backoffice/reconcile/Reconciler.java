@@ -21,6 +21,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
@@ -69,6 +70,9 @@ final class Reconciler implements Duty {
     /** How many working shards were known when the caches of rows were last emptied. */
     private int sortedFor;
 
+    /** How many gateways it knows of. */
+    private int followed;
+
     private long proposedAdvances;
     private long committedAtMs = Matching.NEVER;
     private long proposedUpToMs = Matching.NEVER;
@@ -87,18 +91,12 @@ final class Reconciler implements Duty {
         proposedAdvances = state.advances();
         var references = new References(reactor.view().placement().clusterName());
         mending = new Mending(context.history(), state, references, this::propose);
-        failures = new FailureTotals(state, context.feeds().size());
-        resolvedRows = new ResolvedRows(state, context.feeds().size());
-        courier = new FailureCourier(
-                reactor,
-                leader.gate(),
-                context.shard().id(),
-                state,
-                context.feeds().size(),
-                backup,
-                this::propose);
-        matching = new Matching(
-                context.history(), state, references, context.feeds().size(), this::propose, courier, startedMs);
+        int founded = roster().founded();
+        failures = new FailureTotals(state, founded);
+        resolvedRows = new ResolvedRows(state, founded);
+        courier =
+                new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
+        matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
         unarchived = new UnarchivedRows(state);
         if (leader.gate().isStandby()) {
             matching.onOpenSaga(unarchived::notice);
@@ -106,15 +104,24 @@ final class Reconciler implements Duty {
         var witness = new FeedWitness(matching, context.feeds(), state.breaks(), () -> committedUpToMs);
         stopWitnessing = context.shardFeed().attach(witness);
         stopMeasuring = context.meters().watch(this::measure);
-        for (int gateway = 0; gateway < context.feeds().size(); gateway++) {
-            int number = gateway;
+        followRoster();
+    }
+
+    private GatewayRoster roster() {
+        return GatewayRoster.of(reactor.view().newest());
+    }
+
+    private void followRoster() {
+        for (; followed < context.feeds().size(); followed++) {
+            int gateway = followed;
+            matching.follow(gateway + 1);
             if (readerOf(gateway).id() == context.shard().id()) {
                 positions.put(
                         gateway,
                         new PositionKeeper(
                                 reader(gateway),
                                 state.position(gateway),
-                                reached -> propose(new ReconcileCommand.SavePosition(number, reached))));
+                                reached -> propose(new ReconcileCommand.SavePosition(gateway, reached))));
             }
         }
     }
@@ -163,6 +170,7 @@ final class Reconciler implements Duty {
     @Override
     public void tick() {
         followSplits();
+        followRoster();
         relays.values().forEach(FeedRelay::tick);
         if (awaitsSeries() || !pace.takeStep()) {
             return;
@@ -227,6 +235,10 @@ final class Reconciler implements Duty {
             if (batch != null && !ended) {
                 cursor.problem = batch.problem();
                 matching.take(cursor, batch.sliceOf(self), askedMs, nowMs);
+                if (!cursor.problem.isEmpty() && roster().isRetired(cursor.gateway)) {
+                    // Its provider may have closed the account, and that must not stop the books for good.
+                    cursor.completeMs = Math.max(cursor.completeMs, askedMs);
+                }
             }
         };
         // A relay gets its own rows with its subtree's.
@@ -244,7 +256,7 @@ final class Reconciler implements Duty {
     }
 
     private static FeedBatch unknownFeed(long afterSeq) {
-        return new FeedBatch("", afterSeq, Map.of(), FeedSlice.NOT_AT_END, "the nodes' --gateway lists differ");
+        return new FeedBatch("", afterSeq, Map.of(), FeedSlice.NOT_AT_END, "a node has yet to hear of this gateway");
     }
 
     private Reply relayRows(ReconcileQuery.RelayedRows asked) {
@@ -326,6 +338,7 @@ final class Reconciler implements Duty {
     @Override
     public void read(Decoder in, Consumer<Answer> reply) {
         followSplits();
+        followRoster();
         ReconcileQuery query = ReconcileQuery.read(in);
         Answer refusal = switch (query) {
             case ReconcileQuery.SortedFor asked

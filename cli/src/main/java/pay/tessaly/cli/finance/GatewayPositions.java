@@ -5,7 +5,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 
-/** What each gateway holds, from the {@code feeds} of a reconciliation. Gateways count from 1, in the order of {@code --gateway}. */
+/** What each gateway holds, from the {@code feeds} of a reconciliation. Gateways count from 1, in the order in which the cluster got them. */
 final class GatewayPositions {
     private GatewayPositions() {}
 
@@ -15,6 +15,7 @@ final class GatewayPositions {
             for (JsonNode balance : feeds.path(index).path("balances")) {
                 rows.addObject()
                         .put("gateway", index + 1)
+                        .put("name", feeds.path(index).path("gateway").asString(""))
                         .put("currency", balance.path("currency").asString())
                         .set("holds", balance.path("amount"));
             }

@@ -29,13 +29,20 @@ public final class PayoutRunCommands extends RemoteCommand {
                 paramLabel = "MINOR_UNITS",
                 description = "Pay only balances above this. Default: 0.")
         private long minimum;
+
+        @Option(
+                names = "--gateway",
+                paramLabel = "NAME",
+                description = "The gateway that pays all. Default: for each, one that has the money.")
+        private @Nullable String gateway;
     }
 
     @Command(description = "Start a run, follow it, and print its summary. The run goes on if this command is stopped.")
     int start(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id, @Mixin Terms terms)
             throws InterruptedException {
         Remote node = remote();
-        JsonNode run = node.put(path(RUN, id), fields("currency", terms.currency, "minimum", terms.minimum));
+        JsonNode run = node.put(
+                path(RUN, id), fields("currency", terms.currency, "minimum", terms.minimum, "gateway", terms.gateway));
         for (int polls = 1; !run.has("finished_at"); polls++) {
             Thread.sleep(Remote.POLL);
             try {
@@ -92,6 +99,8 @@ public final class PayoutRunCommands extends RemoteCommand {
                                 terms.currency,
                                 "minimum",
                                 terms.minimum,
+                                "gateway",
+                                terms.gateway,
                                 "every_s",
                                 everyS,
                                 "first_at",

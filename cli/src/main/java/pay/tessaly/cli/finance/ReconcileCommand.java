@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -45,10 +47,16 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
     private static final Duration MARGIN = Duration.ofDays(1);
 
     @Parameters(
-            arity = "0..1",
+            arity = "0..*",
             paramLabel = "FILE",
             description = "A settlement CSV, with the columns id, type, currency and amount.")
-    private @Nullable Path file;
+    private List<Path> files = new ArrayList<>();
+
+    @Option(
+            names = "--gateway",
+            paramLabel = "NAME",
+            description = "The files are of this gateway alone. Its number will do too.")
+    private @Nullable String gateway;
 
     @Option(
             names = "--from",
@@ -109,15 +117,18 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             throw new CommandLine.ParameterException(
                     spec.commandLine(), "--before must be later than --from; for one day, give the day after it");
         }
-        if (file == null) {
+        if (files.isEmpty()) {
             return reconcile(null);
         }
-        try (Spool spool = new Spool(file.toFile().length())) {
+        try (Spool spool = new Spool(
+                files.stream().mapToLong(file -> file.toFile().length()).sum())) {
             Progress rows = new Progress("%,d rows read from the file");
-            SettlementFile.read(file, amounts, row -> {
-                spool.add(row);
-                rows.step();
-            });
+            for (Path file : files) {
+                SettlementFile.read(file, amounts, row -> {
+                    spool.add(row);
+                    rows.step();
+                });
+            }
             return reconcile(spool);
         }
     }
@@ -169,10 +180,11 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         Progress entries = new Progress("%,d entries read from the journal");
         Instant start = from.equals(Instant.MIN) ? null : from.minus(MARGIN);
         RowBreaks breaks = new RowBreaks(from, before, spool::mayBeInFile);
-        forEachBreak(remote, breaks::add);
+        OneGateway own = OneGateway.named(gateway, remote);
+        forEachBreak(remote, own.only(breaks::add));
         if (start != null) {
             new JournalShares(remote, null, start).readOn(entry -> {
-                if (!breaks.holds(entry)) {
+                if (own.has(entry) && !breaks.holds(entry)) {
                     ClearingPosting.forEachIn(entry, from, before, spool::addIfInFile);
                 }
                 entries.step();
@@ -180,7 +192,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         }
         JournalShares journal = new JournalShares(remote, start, null);
         journal.readOn(entry -> {
-            if (!breaks.holds(entry)) {
+            if (own.has(entry) && !breaks.holds(entry)) {
                 ClearingPosting.forEachIn(entry, from, before, spool::add);
             }
             entries.step();
@@ -198,13 +210,13 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             }
         }
         // A saga that ended after its shard was read has its entries there by now.
-        journal.readOn(addIfKnown);
+        journal.readOn(own.only(addIfKnown));
         remote.pages(
                 "/v1/late-facts",
                 fields(),
-                page -> page.json().path("late_facts").forEach(check::addLateFact));
+                page -> page.json().path("late_facts").forEach(own.only(check::addLateFact)));
         if (check.needsBreaks()) {
-            forEachBreak(remote, check::addBreak);
+            forEachBreak(remote, own.only(check::addBreak));
         }
         return JsonMapper.shared()
                 .valueToTree(fields(

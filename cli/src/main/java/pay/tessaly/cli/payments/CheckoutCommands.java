@@ -6,6 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -67,6 +68,12 @@ public final class CheckoutCommands extends PaymentCommand {
         private String token = "";
 
         @Option(
+                names = "--token-at",
+                paramLabel = "GATEWAY=TOKEN",
+                description = "In place of --token. Repeat it for each gateway, in the order of preference.")
+        private Map<String, String> tokens = new LinkedHashMap<>();
+
+        @Option(
                 names = "--leg",
                 converter = LegParser.class,
                 paramLabel = "SELLER:AMOUNT[:FEE[:TAX]]",
@@ -123,9 +130,19 @@ public final class CheckoutCommands extends PaymentCommand {
         }
 
         Order order() {
-            Order order = new Order(shopper, currency, token, funding.addTo(PayableTerms.apply(payable, legs)))
-                    .withTimeout(Duration.ofSeconds(timeoutS))
-                    .withMetadata(metadata);
+            List<Order.PaymentMethod> methods = tokens.entrySet().stream()
+                    .map(each -> new Order.PaymentMethod(each.getKey(), each.getValue()))
+                    .toList();
+            Order order = new Order(
+                    shopper,
+                    currency,
+                    token,
+                    funding.addTo(PayableTerms.apply(payable, legs)),
+                    Order.Capture.AUTOMATIC,
+                    timeoutS,
+                    metadata,
+                    null,
+                    methods);
             return withChallenge(manual ? order.withManualCapture() : order);
         }
     }

@@ -1,10 +1,14 @@
 package pay.tessaly.cli.payments;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.Money;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.client.Paths;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "payout", description = "Pay one seller, and look at their payouts.")
@@ -18,9 +22,17 @@ public final class PayoutCommands extends PaymentCommand {
             @Parameters(paramLabel = "SELLER", description = SELLER) String seller,
             @Parameters(paramLabel = "ID", description = "An id for this payout.") String id,
             @Mixin Money money,
+            @Option(
+                            names = "--gateway",
+                            paramLabel = "NAME",
+                            description = "The gateway that pays. Default: one that has the money.")
+                    @Nullable
+                    String gateway,
             @Mixin Patience patience)
             throws InterruptedException {
-        String body = Remote.json(money.fields());
+        Map<String, Object> fields = new LinkedHashMap<>(money.fields());
+        fields.putAll(Remote.fields("gateway", gateway));
+        String body = Remote.json(fields);
         expect(remote().callAndWait("PUT", Paths.payout(seller, id), "", body, patience.afterWrite()), "paid");
     }
 

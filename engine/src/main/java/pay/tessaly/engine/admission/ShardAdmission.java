@@ -1,6 +1,7 @@
 package pay.tessaly.engine.admission;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -112,20 +113,23 @@ public final class ShardAdmission {
 
     /** How many voids of expired holds may start now. They are accepted work, so no cap stops them. Ask again soon, since it starts slowly. */
     public int takeSpare(GatewayCapacity gateway, int wanted) {
-        return takeSpare(gateway, Priority.VOID, wanted);
+        return takeSpare(List.of(gateway), Priority.VOID, wanted);
     }
 
     /** The same, for a run's payouts, which are new work. */
-    public int takeSpareForRun(GatewayCapacity gateway, int wanted) {
-        return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(gateway, Priority.PAYOUT, wanted) : 0;
+    public int takeSpareForRun(List<GatewayCapacity> gateways, int wanted) {
+        return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(gateways, Priority.PAYOUT, wanted) : 0;
     }
 
-    private int takeSpare(GatewayCapacity gateway, Priority priority, int wanted) {
+    private int takeSpare(List<GatewayCapacity> gateways, Priority priority, int wanted) {
         boolean slow = leader.backlogMs() > PendingWrites.TARGET_DELAY_MS / 2;
         if (wanted <= 0 || (slow && loop.nowMs() < nextSlowStepMs)) {
             return 0;
         }
-        int granted = gateway.takeSpare(priority, wanted, loop.nowMs());
+        int granted = gateways.stream()
+                .mapToInt(gateway -> gateway.takeSpare(priority, wanted, loop.nowMs()))
+                .min()
+                .orElse(0);
         if (granted > 0) {
             nextSlowStepMs = loop.nowMs() + SLOW_STEP_MS;
         }

@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
@@ -24,6 +23,7 @@ import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Saga;
@@ -63,7 +63,7 @@ public final class CallDispatcher {
 
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
-    private ObjLongConsumer<Outcome> onStrayAuthorization = (_, _) -> {};
+    private StrayCallbacks onStrayAuthorization = (_, _, _) -> {};
     private Consumer<Outcome> onHoldShown = _ -> {};
     private Consumer<String> onPossibleTwin = _ -> {};
     private boolean ended;
@@ -227,6 +227,13 @@ public final class CallDispatcher {
         return open.get(new PackedCall(ref, scratch));
     }
 
+    /** Those whose outcome isn't known yet. */
+    List<InFlightCall> openAuthorizations() {
+        return open.stream()
+                .filter(each -> each.kind == OperationRef.Kind.AUTHORIZATION && each.proposed == null && !each.isOver())
+                .toList();
+    }
+
     public void forEachCall(Consumer<GatewayCall> action) {
         open.forEach(inFlightCall -> action.accept(inFlightCall.call()));
     }
@@ -266,15 +273,15 @@ public final class CallDispatcher {
     }
 
     /** Takes a callback's outcome, if its operation is that of an open call. It too may be acknowledged unsaved. */
-    public void calledBack(Outcome outcome, long fingerprint) {
+    public void calledBack(Outcome outcome, long fingerprint, GatewaySet signers) {
         InFlightCall inFlightCall = find(outcome.ref());
         if (inFlightCall == null) {
             if (outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION) {
-                onStrayAuthorization.accept(outcome, fingerprint);
+                onStrayAuthorization.calledBack(outcome, fingerprint, signers);
             }
             return;
         }
-        if (inFlightCall.isOwn(outcome.operation(), fingerprint)) {
+        if (signers.has(inFlightCall.scheduler.place()) && inFlightCall.isOwn(outcome.operation(), fingerprint)) {
             inFlightCall.decide(outcome);
         } else {
             inFlightCall.scheduler.mismatchedCallback(outcome.ref());
@@ -315,7 +322,12 @@ public final class CallDispatcher {
     }
 
     /** Takes the callbacks about authorizations that have no open call. */
-    void onStrayAuthorization(ObjLongConsumer<Outcome> listener) {
+    @FunctionalInterface
+    interface StrayCallbacks {
+        void calledBack(Outcome outcome, long fingerprint, GatewaySet signers);
+    }
+
+    void onStrayAuthorization(StrayCallbacks listener) {
         onStrayAuthorization = listener;
     }
 

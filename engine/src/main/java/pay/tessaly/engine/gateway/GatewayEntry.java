@@ -49,6 +49,10 @@ public record GatewayEntry(
         return "gateway-" + (place + 1);
     }
 
+    public boolean hasUsualName() {
+        return name.equals(usualName(place));
+    }
+
     public GatewayNumber number() {
         return GatewayNumber.of(place + 1);
     }
@@ -63,9 +67,7 @@ public record GatewayEntry(
 
     /** For a restored cluster, since its secret may have leaked and been replaced after the backup. */
     public GatewayEntry distrusted() {
-        return sealedSecret.isEmpty()
-                ? this
-                : new GatewayEntry(place, name, state, url, sealedKey, DISTRUSTED, keyTtlMs, profile, rate);
+        return new GatewayEntry(place, name, state, url, sealedKey, DISTRUSTED, keyTtlMs, profile, rate);
     }
 
     /** Whether a request goes to the same address, with the same key. */

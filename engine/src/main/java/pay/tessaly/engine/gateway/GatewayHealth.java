@@ -72,7 +72,7 @@ public final class GatewayHealth {
     }
 
     /** Whether an order may go there now. If it isn't healthy, that order is its trial. */
-    boolean takesOrder(long nowMs) {
+    public boolean takesOrder(long nowMs) {
         return isHealthy(nowMs) || (fault.isEmpty() && takeTrial(nowMs));
     }
 

@@ -34,9 +34,9 @@ final class GatewayIdentity {
     private static final int ANSWERS_BEFORE_CLAIM = 3;
 
     /** How many rows are searched for one with a reference. Fees and bank transfers have none. */
-    private static final int FIRST_ROWS = 100;
+    static final int FIRST_ROWS = 100;
 
-    private static final String NO_REFERENCE = "none";
+    static final String NO_REFERENCE = "none";
 
     /** What the cluster itself knows of its gateways. */
     record Books(BookedCaptures captures, Supplier<References> references) {}
@@ -272,7 +272,7 @@ final class GatewayIdentity {
     }
 
     /** Names the first row with a reference by that and its place. It is empty while there may yet be one. */
-    private static String firstReference(Settlements.Row first, Iterator<Settlements.Row> rest) {
+    static String firstReference(Settlements.Row first, Iterator<Settlements.Row> rest) {
         Settlements.Row row = first;
         while (row.reference().isEmpty() && row.seq() < FIRST_ROWS && rest.hasNext()) {
             row = rest.next();
@@ -327,7 +327,7 @@ final class GatewayIdentity {
         return "gateway-mark/" + place;
     }
 
-    private static String referenceSetting(int place) {
+    static String referenceSetting(int place) {
         return "gateway-first-reference/" + place;
     }
 

@@ -5,6 +5,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,15 @@ public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
 
     public URI urlOf(GatewayEntry entry) {
         return entry.url().isEmpty() ? flags.urls().get(entry.place()) : URI.create(entry.url());
+    }
+
+    public static boolean isSame(URI one, URI other) {
+        return one.toString().replaceFirst("/+$", "").equals(other.toString().replaceFirst("/+$", ""));
+    }
+
+    /** Whether this node's requests to them would be alike. */
+    public boolean leadAlike(GatewayEntry one, GatewayEntry other) {
+        return isSame(urlOf(one), urlOf(other)) && Objects.equals(keyOf(one), keyOf(other));
     }
 
     /** Null if it was saved under another cluster secret. */

@@ -71,6 +71,7 @@ public final class GatewayScheduler {
     private int failingUndoings;
     private long authorized;
     private long declined;
+    private long failovers;
 
     /** @param timeouts those that {@code gateway} uses */
     public GatewayScheduler(
@@ -133,6 +134,7 @@ public final class GatewayScheduler {
 
     void measure(Readings readings, String name, boolean isRetired) {
         callMeters.addTo(readings, name);
+        readings.add(Metric.GATEWAY_FAILOVERS, failovers, name);
         readings.add(Metric.GATEWAY_UNHEALTHY, isRetired || health.isHealthy(loop.nowMs()) ? 0 : 1, name);
         long wallMs = loop.wallMs();
         readings.add(Metric.OPEN_GATEWAY_CALLS, open, name);
@@ -399,6 +401,10 @@ public final class GatewayScheduler {
     /** A restored checkout skips its first void keys, so only a later attempt shows that one has failed. */
     private static boolean isFailingUndoing(InFlightCall inFlightCall) {
         return isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > CheckoutSteps.VOID_KEYS_SKIPPED + 1;
+    }
+
+    void failedOver() {
+        failovers++;
     }
 
     void becameUnknown(InFlightCall inFlightCall) {

@@ -139,6 +139,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         return pendingAnswers > 0;
     }
 
+    /** Whether a request has ended, and the gateway has yet to show any operation. */
+    boolean lacksOperation() {
+        return lastResult != null && !shown;
+    }
+
     boolean isOver() {
         return over;
     }

@@ -2,10 +2,11 @@ package pay.tessaly.engine.gateway;
 
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.GatewaySet;
+import pay.tessaly.money.saga.Outcome;
 
 /** One leader's {@link WaitingShoppers} at each gateway, so that no gateway's reads wait for another's. */
 public final class ShoppersByGateway {
@@ -19,8 +20,7 @@ public final class ShoppersByGateway {
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         this.mustWait = mustWait;
-        dispatcher.onStrayAuthorization((outcome, fingerprint) ->
-                ifWaiting(outcome.ref().owner(), shoppers -> shoppers.calledBack(outcome, fingerprint)));
+        dispatcher.onStrayAuthorization(this::calledBack);
         // Those that it inherits may be at any.
         dispatcher
                 .gateways()
@@ -45,13 +45,22 @@ public final class ShoppersByGateway {
     }
 
     public void shopperReturned(String id) {
-        ifWaiting(id, shoppers -> shoppers.shopperReturned(id));
-    }
-
-    private void ifWaiting(String id, Consumer<WaitingShoppers> action) {
         Checkout idle = orchestrator.findIdle(id);
         if (idle != null) {
-            action.accept(of(idle));
+            of(idle).shopperReturned(id);
+        }
+    }
+
+    private void calledBack(Outcome outcome, long fingerprint, GatewaySet signers) {
+        Checkout idle = orchestrator.findIdle(outcome.ref().owner());
+        if (idle == null || !signers.has(dispatcher.gateways().of(idle).place())) {
+            return;
+        }
+        if (signers.overlaps(idle.abandoned())) {
+            // It may be about the hold that was given up, whose id can be the same.
+            of(idle).shopperReturned(idle.key());
+        } else {
+            of(idle).calledBack(outcome, fingerprint);
         }
     }
 

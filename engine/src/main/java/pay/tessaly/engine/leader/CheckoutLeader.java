@@ -16,6 +16,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.EarlyCaptures;
+import pay.tessaly.engine.gateway.Failovers;
 import pay.tessaly.engine.gateway.ShoppersByGateway;
 import pay.tessaly.engine.gateway.SpareHolds;
 import pay.tessaly.engine.metrics.Metric;
@@ -24,6 +25,7 @@ import pay.tessaly.engine.metrics.StepSampler;
 import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.engine.split.SplitBriefings;
@@ -33,6 +35,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -51,6 +54,7 @@ public final class CheckoutLeader extends SagaLeader {
     private final Inspector inspector;
     private final EarlyCaptures earlyCaptures;
     private final SpareHolds spareHolds;
+    private final Failovers failovers;
     private final ShoppersByGateway shoppers;
     private final CheckoutExpiry expiry;
     private final StepSampler steps;
@@ -67,6 +71,7 @@ public final class CheckoutLeader extends SagaLeader {
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, laterSearches, dispatcher);
 
+        failovers = new Failovers(orchestrator, dispatcher);
         relay = new OutboxRelay(context, leader, orchestrator, this);
         shoppers = new ShoppersByGateway(orchestrator, dispatcher, calls::isLookingUp);
         expiry = new CheckoutExpiry(
@@ -151,15 +156,19 @@ public final class CheckoutLeader extends SagaLeader {
         if (orchestrator.find(submit.id()) != null) {
             return Decision.COMMIT;
         }
-        Answer refusal = admission.checkout(
-                submit.id(),
-                submit.order(),
-                context.gateways().of(submit.origin().gateway(), submit.id()).capacity());
-        if (refusal == null && starting.add(submit.id())) {
-            steps.admitted(submit.id());
-            return new Decision.CommitInstead(submit.asProvedNew());
+        OrderPlacement.Choice choice = placement.admit(submit.id(), submit.order(), orchestrator.level());
+        if (choice.refusal() != null) {
+            return new Decision.AnswerNow(choice.refusal());
         }
-        return Decision.commitUnless(refusal);
+        boolean isUsual = submit.order().paymentMethods().isEmpty()
+                && choice.place()
+                        == context.gateways().roster().placeOf(submit.origin().gateway(), submit.id());
+        CheckoutCommand.Submit placed = isUsual ? submit : submit.at(GatewayNumber.of(choice.place() + 1));
+        if (!starting.add(submit.id())) {
+            return new Decision.CommitInstead(placed);
+        }
+        steps.admitted(submit.id());
+        return new Decision.CommitInstead(placed.asProvedNew());
     }
 
     /** Takes room for the command's work, and prepares for it. Gives the answer if it is not to be committed. */
@@ -300,6 +309,9 @@ public final class CheckoutLeader extends SagaLeader {
     public void tick() {
         super.tick();
         spareHolds.tick();
+        if (RecoveryStage.of(context.reactor().view().placement()).hasResumed()) {
+            failovers.tick();
+        }
         relay.dropPosted();
         relay.pushSoon();
 

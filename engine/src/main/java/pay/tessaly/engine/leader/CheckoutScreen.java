@@ -3,6 +3,8 @@ package pay.tessaly.engine.leader;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.Calls;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -52,7 +54,14 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
                 && orchestrator.find(key) == null) {
             return untilCaptured(checkout);
         }
-        return refusalIfPaused(key);
+        return isAtRetiredGateway(asked.checkout()) && orchestrator.find(key) == null ? RETIRED : refusalIfPaused(key);
+    }
+
+    private boolean isAtRetiredGateway(String id) {
+        return GatewayRoster.of(view.newest()).all().stream().anyMatch(GatewayEntry::isRetired)
+                && orchestrator.find(id) instanceof Checkout checkout
+                && checkout.order().needsCard()
+                && isRetired(checkout.gateway(), id);
     }
 
     /** A shopper's challenge may take an hour, which is too long to be told to try again at once. */
@@ -88,7 +97,7 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
                         .anyMatch(seller -> isBeingCaptured(checkout, seller))) {
             return untilCaptured(checkout);
         }
-        return pauseOf(Saga.key(asked.checkout(), asked.id()));
+        return isAtRetiredGateway(asked.checkout()) ? RETIRED : pauseOf(Saga.key(asked.checkout(), asked.id()));
     }
 
     /** For a full refund that isn't refused. */

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.leader;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -7,7 +8,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Instruction;
@@ -22,6 +23,7 @@ import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -77,13 +79,20 @@ public final class LedgerLeader extends SagaLeader {
         });
     }
 
-    private int takeSpareForRun(int wanted) {
-        int granted = Intake.PAYOUTS.isPaused(context.reactor().view().newest()) ? 0 : wanted;
-        for (GatewayEntry entry : context.gateways().roster().all()) {
-            granted = admission.takeSpareForRun(
-                    context.gateways().at(entry.place()).capacity(), granted);
-        }
-        return granted;
+    /** A run goes at the pace of the slowest gateway that it may draw on, but waits for none that is down while another is up. */
+    private int takeSpareForRun(GatewayNumber named, int wanted) {
+        int allowed = Intake.PAYOUTS.isPaused(context.reactor().view().newest()) ? 0 : wanted;
+        List<GatewayScheduler> payers = context.gateways().roster().payers(named).stream()
+                .map(entry -> context.gateways().at(entry.place()))
+                .toList();
+        List<GatewayScheduler> healthy = payers.stream()
+                .filter(payer ->
+                        payer.health().isHealthy(context.reactor().loop().nowMs()))
+                .toList();
+        return admission.takeSpareForRun(
+                (healthy.isEmpty() ? payers : healthy)
+                        .stream().map(GatewayScheduler::capacity).toList(),
+                allowed);
     }
 
     @Override
@@ -110,11 +119,19 @@ public final class LedgerLeader extends SagaLeader {
         return Decision.commitUnless(refusal != null ? refusal : admitPayout(command));
     }
 
+    private @Nullable Answer admitTransfer(LedgerCommand.PayOut asked) {
+        return needsNoRoom(LedgerScreen.keyOf(asked))
+                ? null
+                : admission.payout(context.gateways()
+                        .of(ledger.gatewayFor(asked), asked.seller())
+                        .capacity());
+    }
+
     private @Nullable Answer admitPayout(LedgerCommand command) {
         return switch (command) {
-            case LedgerCommand.PayOut payOut -> admitTransfer(LedgerScreen.keyOf(payOut));
+            case LedgerCommand.PayOut payOut -> admitTransfer(payOut);
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
-                screen.sendsNothing(payOut) ? null : admitTransfer(LedgerScreen.keyOf(payOut));
+                screen.sendsNothing(payOut) ? null : admitTransfer(payOut);
             default -> null;
         };
     }
@@ -149,7 +166,7 @@ public final class LedgerLeader extends SagaLeader {
                         dispatcher.pendingAs(operation),
                         (ref, to) -> LedgerQuery.payout(ledger, Saga.key(ref.owner(), ref.part()))
                                 .write(to)));
-            case Query.Find _, Query.AwaitLeg _, Query.Inspect _ -> Verdict.NOT_FOUND;
+            case Query.Find _, Query.AwaitLeg _, Query.OpenAt _, Query.Inspect _ -> Verdict.NOT_FOUND;
         };
     }
 }

@@ -3,6 +3,7 @@ package pay.tessaly.engine.leader;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.Calls;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Saga;
@@ -24,17 +25,24 @@ final class LedgerScreen extends SagaScreen<LedgerCommand> {
         return switch (command) {
             case LedgerCommand.PayOut payOut -> {
                 Answer inDoubt = calls.refusal(payOut);
-                yield inDoubt != null ? inDoubt : refusalIfPaused(keyOf(payOut));
+                yield inDoubt != null ? inDoubt : refusalOfNew(payOut);
             }
             case LedgerCommand.BookPayOut(LedgerCommand.PayOut payOut, String _) -> calls.refusal(payOut);
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut payOut) ->
-                sendsNothing(payOut) ? null : refusalIfPaused(keyOf(payOut));
+                sendsNothing(payOut) ? null : refusalOfNew(payOut);
             case LedgerCommand.Release _ ->
                 releases.isStandingBy()
                         ? Answer.unavailable("the cluster was restored, and waits for `tpay promote`")
                         : null;
             default -> null;
         };
+    }
+
+    private @Nullable Answer refusalOfNew(LedgerCommand.PayOut asked) {
+        boolean hasNoPayer =
+                GatewayRoster.of(view.newest()).payers(asked.origin().gateway()).isEmpty()
+                        && isRetired(asked.origin().gateway(), asked.seller());
+        return hasNoPayer && ledger.find(keyOf(asked)) == null ? RETIRED : refusalIfPaused(keyOf(asked));
     }
 
     /** Whether trying this payout only books what the gateway has shown. */

@@ -43,6 +43,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     final BackupBarrier barrier;
     private final SagaStateMachine sagas;
     final ShardAdmission admission;
+    final OrderPlacement placement;
     final CallDispatcher dispatcher;
     final Calls calls;
 
@@ -64,6 +65,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 context.history(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
         admission = new ShardAdmission(reactor.loop(), leader, this::capReached);
+        placement = new OrderPlacement(context.gateways(), admission, reactor.loop());
         commits = context.meters().steps().commits(context.shard().kind());
         watches = new Watches(reactor.loop(), sagas, leader.gate());
         dispatcher = new CallDispatcher(
@@ -81,7 +83,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     }
 
     Decision take(Callback callback) {
-        dispatcher.calledBack(callback.outcome(), callback.fingerprint());
+        dispatcher.calledBack(callback.outcome(), callback.fingerprint(), callback.signers());
         dispatcher.noticeHold(callback.outcome());
         return new Decision.AnswerNow(OK);
     }
@@ -106,7 +108,11 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     /** Takes room for a refund or payout, or gives the refusal. A repeat needs none, and nor does one that was admitted ahead. */
     @Nullable
     Answer admitTransfer(String key) {
-        return sagas.find(key) != null || admission.redeem(key) ? null : admitNewTransfer(key);
+        return needsNoRoom(key) ? null : admitNewTransfer(key);
+    }
+
+    boolean needsNoRoom(String transfer) {
+        return sagas.find(transfer) != null || admission.redeem(transfer);
     }
 
     private @Nullable Answer admitNewTransfer(String key) {
@@ -133,7 +139,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 key,
                 () -> order == null
                         ? admitNewTransfer(key)
-                        : admission.checkout(key, order, gatewayOf(key).capacity()));
+                        : placement.admit(key, order, sagas.level()).refusal());
         return refusal != null ? refusal : Answer.ok(Verdict.NOT_FOUND::writeReply);
     }
 
@@ -156,6 +162,9 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
             } else {
                 reply.accept(doubt);
             }
+        } else if (query instanceof Query.OpenAt(int place, long page)) {
+            reply.accept(
+                    Answer.ok(new SagasAtGateway(sagas, context.gateways().roster(), place).onPage(page)::writeReply));
         } else if (query instanceof Query.AwaitLeg leg) {
             watches.await(leg.checkout(), leg, leg.holdMs(), reply);
         } else {

@@ -4,17 +4,22 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.engine.gateway.Calls;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.part.ShardLeader;
 import pay.tessaly.engine.shard.Intake;
 import pay.tessaly.money.saga.Command;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.SagaStateMachine;
+import pay.tessaly.money.saga.Verdict;
 
 /**
  * Says whether the shard's state and the cluster's settings allow a caller's command. It changes nothing. Whether there is
  * room for the command's work is for the leader's admission, which comes next.
  */
 abstract class SagaScreen<C extends Command> {
+    static final Answer RETIRED = Answer.ok(Verdict.GATEWAY_RETIRED::writeReply);
+
     final View view;
     final Calls calls;
     private final ShardContext context;
@@ -33,6 +38,11 @@ abstract class SagaScreen<C extends Command> {
     }
 
     abstract @Nullable Answer refusalByRules(C command);
+
+    final boolean isRetired(GatewayNumber gateway, String owner) {
+        GatewayRoster roster = GatewayRoster.of(view.newest());
+        return roster.isRetired(roster.placeOf(gateway, owner));
+    }
 
     /** A repeat always gets through. */
     final @Nullable Answer refusalIfPaused(String key) {

@@ -65,6 +65,13 @@ public sealed interface Query extends Encodable {
 
     record Inspect(InspectionQuery query) implements Query {}
 
+    /**
+     * Gives the key of a saga that is open at this gateway, or an empty text, and then the next page to ask for. Since V0_5.
+     *
+     * @param page see {@link pay.tessaly.money.saga.ParkedSagas#forEachOn}
+     */
+    record OpenAt(int place, long page) implements Query {}
+
     @Override
     default void write(Encoder out) {
         switch (this) {
@@ -81,6 +88,7 @@ public sealed interface Query extends Encodable {
                 timesMs.write(out.number(30));
                 out.number(position).number(limit);
             }
+            case OpenAt(int place, long page) -> out.number(90).number(place).number(page);
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -98,6 +106,7 @@ public sealed interface Query extends Encodable {
             case 2 -> new ShardTotals();
             case 3 -> new JournalFrom(in.number(), in.count());
             case 30 -> new JournalBetween(Span.read(in), in.number(), in.count());
+            case 90 -> new OpenAt(in.count(), in.number());
             case 50 -> new Inspect(InspectionQuery.read(in));
             default -> throw MalformedException.unknown("query", tag);
         };

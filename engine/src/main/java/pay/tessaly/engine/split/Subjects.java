@@ -43,6 +43,7 @@ public final class Subjects {
             case Query.Inspect(InspectionQuery asked) -> asked instanceof InspectionQuery.One one ? one.id() : null;
             case Query.SellerTotals _,
                     Query.ShardTotals _,
+                    Query.OpenAt _,
                     Query.OfLedger _,
                     Query.OfFinance _,
                     Query.JournalFrom _,

@@ -13,6 +13,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Holdings;
@@ -138,7 +139,10 @@ public final class Ledger implements SagaStateMachine, Part {
     private Reply payOut(LedgerCommand.PayOut asked, boolean mayFail, long nowMs, Effects effects) {
         Payout known = payouts.find(Saga.key(asked.seller(), asked.id()));
         if (known != null) {
-            return known.amount() == asked.amount() && known.currency().equals(asked.currency())
+            GatewayNumber wanted = asked.origin().gateway();
+            boolean isElsewhere =
+                    wanted.isRecorded() && known.gateway().isRecorded() && !wanted.equals(known.gateway());
+            return known.amount() == asked.amount() && known.currency().equals(asked.currency()) && !isElsewhere
                     ? known
                     : Verdict.ID_REUSED;
         }
@@ -241,6 +245,20 @@ public final class Ledger implements SagaStateMachine, Part {
         Payout payout = create(asked, nowMs);
         Holdings elsewhere = finance.knowsGateways() ? asked.elsewhere() : Holdings.NONE;
         return payout.start(journal, finance.holds().stop(asked.seller()), elsewhere, effects) ? payout : null;
+    }
+
+    /** The gateway that this payout would go to now. */
+    public GatewayNumber gatewayFor(LedgerCommand.PayOut asked) {
+        return asked.elsewhere().gateways() == 0
+                        || journal.sellerTotals(asked.seller(), asked.currency())
+                                        .balance(Account.PAYABLE)
+                                        .signum()
+                                <= 0
+                ? asked.origin().gateway()
+                : journal.gatewaysFor(asked.seller(), asked.currency(), asked.amount(), asked.elsewhere())
+                        .fewestDraws()
+                        .getFirst()
+                        .gateway();
     }
 
     private Payout create(LedgerCommand.PayOut asked, long nowMs) {

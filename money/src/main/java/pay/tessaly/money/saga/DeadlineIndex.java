@@ -3,6 +3,7 @@ package pay.tessaly.money.saga;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
@@ -18,6 +19,9 @@ import pay.tessaly.base.ShardHistory;
  */
 public final class DeadlineIndex implements Encodable {
     static final int PAGE_ENTRIES = 1024;
+
+    /** Stands for the entries that are in memory, and for the end of the pages. */
+    public static final long NO_PAGE = -1;
 
     /** Sales that were posted close together fall due together, so a few pages are in use at a time. */
     private static final int CACHED_PAGES = 32;
@@ -123,6 +127,23 @@ public final class DeadlineIndex implements Encodable {
                 action.accept(unpaged.remove().position);
                 left--;
             }
+        }
+    }
+
+    /** The first page after this one that still has entries. */
+    OptionalLong pageAfter(long page) {
+        return cursors.stream()
+                .mapToLong(Cursor::page)
+                .filter(each -> each > page)
+                .min();
+    }
+
+    /** Gives the positions on one of its pages, and none for any other. */
+    void forEachOn(long page, LongConsumer action) {
+        if (page == NO_PAGE) {
+            unpaged.forEach(deadline -> action.accept(deadline.position));
+        } else if (cursors.stream().anyMatch(cursor -> cursor.page == page)) {
+            history.read(page).value().list(Deadline::read).forEach(deadline -> action.accept(deadline.position));
         }
     }
 

@@ -3,6 +3,7 @@ package pay.tessaly.money.saga;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -64,6 +65,18 @@ public final class ParkedSagas implements Encodable {
     boolean contains(String key) {
         ShardHistory.Item item = count == 0 ? null : history.find(key);
         return item != null && item.kind() == Stored.PARKED;
+    }
+
+    /**
+     * Gives the records that one page of the indexes points to, some of which later ones hide. Start at {@link DeadlineIndex#NO_PAGE}, and
+     * go on with the page that this returns until it is that again.
+     */
+    public long forEachOn(long page, Consumer<ShardHistory.Item> action) {
+        deadlines.forEachOn(page, position -> action.accept(history.read(position)));
+        urgentDeadlines.forEachOn(page, position -> action.accept(history.read(position)));
+        return LongStream.concat(deadlines.pageAfter(page).stream(), urgentDeadlines.pageAfter(page).stream())
+                .min()
+                .orElse(DeadlineIndex.NO_PAGE);
     }
 
     /** After a split. Until then the count is too high, which only costs look-ups. */

@@ -12,7 +12,7 @@ final class RestoreSuites {
 
     static Stream<Suites.Listed> all() {
         return Stream.concat(
-                TakeOverSuites.all(),
+                Stream.concat(TakeOverSuites.all(), FailoverSuites.all()),
                 Stream.of(new Suites.Listed(
                         new Suite(
                                 "lost-history",

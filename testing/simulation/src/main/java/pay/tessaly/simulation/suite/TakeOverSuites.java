@@ -55,7 +55,7 @@ final class TakeOverSuites {
                 .withFaultyMs(time.between(2000, 12_000));
     }
 
-    private static List<Scenario> amid(World world, BiFunction<World, TotalLoss, List<Scenario>> work) {
+    static List<Scenario> amid(World world, BiFunction<World, TotalLoss, List<Scenario>> work) {
         List<Scenario> parts = new ArrayList<>(List.of(Enabling.atOnce(world)));
         TotalLoss loss = new TotalLoss(world);
         parts.addAll(work.apply(world, loss));

@@ -28,7 +28,7 @@ import pay.tessaly.http.Response;
 
 /** The simulated gateway's rules, on simulated time and wires. */
 public final class CardGateway implements Surroundings {
-    static final String KEY = "gateway-key";
+    public static final String KEY = "gateway-key";
     static final String WEBHOOK_SECRET = "whsec_c2ltdWxhdGlvbg==";
 
     /** Sees each call of a node's, and what it got, if only a timeout. */
@@ -79,6 +79,11 @@ public final class CardGateway implements Surroundings {
 
     public static URI urlOf(int place) {
         return URI.create("https://gateway-" + place);
+    }
+
+    /** The body that adds it to the cluster. */
+    public static String resourceOf(int place) {
+        return "{\"url\":\"%s\",\"key\":\"%s\",\"webhook_secret\":\"%s\"}".formatted(urlOf(place), KEY, WEBHOOK_SECRET);
     }
 
     static int placeAt(URI url) {

@@ -175,10 +175,10 @@ public final class Machine {
     }
 
     private ClusterSettings clusterSettings() {
-        List<String> addresses = IntStream.range(0, world.gateways().size())
+        List<String> addresses = IntStream.range(0, world.foundingGateways())
                 .mapToObj(place -> "gateway-" + place)
                 .toList();
-        return addresses.size() == 1
+        return world.gateways().size() == 1
                 ? ClusterSettings.NONE
                 : new GatewaySettings(addresses, world.shape().keyTtlMs(), false);
     }
@@ -195,7 +195,7 @@ public final class Machine {
                         build),
                 Client.ADMIN_KEY,
                 new GatewayFlags(
-                        IntStream.range(0, world.gateways().size())
+                        IntStream.range(0, world.foundingGateways())
                                 .mapToObj(CardGateway::urlOf)
                                 .toList(),
                         CardGateway.KEY,

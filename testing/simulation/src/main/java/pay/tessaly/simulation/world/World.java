@@ -45,6 +45,7 @@ public final class World {
     private final FeatureLevel build;
     private boolean healed;
     private @Nullable GatewayProfile gatewayProfile;
+    private int foundingGateways = 1;
     private int keyHashBits = NodeConfig.KEY_HASH_BITS;
 
     public World(Timeline time, Shape shape) {
@@ -244,7 +245,17 @@ public final class World {
 
     /** Only before the founding. */
     public void addGateway() {
+        foundingGateways++;
         gateways.add(new CardGateway(this));
+    }
+
+    /** One that no node's flag names, for a scenario to add. It comes after all that do. */
+    public void addSpareGateway() {
+        gateways.add(new CardGateway(this));
+    }
+
+    public int foundingGateways() {
+        return foundingGateways;
     }
 
     public MemoryStore store() {

@@ -1,0 +1,97 @@
+package pay.tessaly.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PaymentMethod;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.saga.GatewayNumber;
+import tools.jackson.core.JsonGenerator;
+
+/** How a payment's request and answer name gateways. */
+public final class GatewayJson {
+    public static final String METHODS = "payment_methods";
+    private static final String GATEWAY = "gateway";
+    private static final Set<String> METHOD_FIELDS = Set.of(GATEWAY, "token");
+
+    private GatewayJson() {}
+
+    /** Empty for an order that lists none. */
+    public static List<PaymentMethod> methods(Exchange exchange, Fields order) {
+        if (!order.has(METHODS)) {
+            return List.of();
+        }
+        if (order.has("payment_method")) {
+            throw order.invalid(METHODS, "can't be given beside payment_method");
+        }
+        List<PaymentMethod> methods = new ArrayList<>();
+        for (Fields method : order.objects(METHODS, PaymentMethod.MAX_PER_ORDER, METHOD_FIELDS)) {
+            int place = named(exchange, method).place();
+            if (methods.stream().anyMatch(earlier -> earlier.place() == place)) {
+                throw method.invalid(GATEWAY, "has another method in this order");
+            }
+            methods.add(new PaymentMethod(place, Valid.paymentMethod(method.nameOf("token"), method.text("token"))));
+        }
+        return methods;
+    }
+
+    /** The one that a payout or a run asks for. {@link GatewayNumber#BY_HASH} leaves the choice to the ledger. */
+    public static GatewayNumber wanted(Exchange exchange, Fields body) {
+        if (!body.has(GATEWAY)) {
+            return GatewayNumber.BY_HASH;
+        }
+        exchange.requireLevel(FeatureLevel.V0_5);
+        return named(exchange, body).number();
+    }
+
+    private static GatewayEntry named(Exchange exchange, Fields fields) {
+        GatewayEntry entry = GatewayRoster.of(exchange.placement()).named(fields.text(GATEWAY));
+        if (entry == null) {
+            throw fields.invalid(GATEWAY, "is not the name of one of the cluster's gateways");
+        }
+        return entry;
+    }
+
+    static void writeMethods(Order order, GatewayRoster roster, JsonGenerator json) {
+        if (!order.paymentMethods().isEmpty()) {
+            Json.objects(
+                    json,
+                    METHODS,
+                    order.paymentMethods(),
+                    method -> json.writeStringProperty(GATEWAY, roster.nameAt(method.place()))
+                            .writeStringProperty("token", method.token()));
+        }
+    }
+
+    /** For a record that may name neither a gateway nor an owner. */
+    public static void writeIfKnown(
+            String field, GatewayNumber gateway, String owner, GatewayRoster roster, JsonGenerator json) {
+        if (gateway.isRecorded() || !owner.isEmpty() || roster.count() == 1) {
+            json.writeStringProperty(field, roster.nameOf(gateway, owner));
+        }
+    }
+
+    /** A break's entry leaves it to its break. A fee's names none only if it is older than any gateway that was added. */
+    static void writeOf(Entry entry, GatewayRoster roster, JsonGenerator json) {
+        if (!entry.operation().isEmpty() && !entry.kind().isAboutBreak() && entry.changeOf(Account.CLEARING) != 0) {
+            GatewayNumber gateway = entry.origin().gateway();
+            writeIfKnown(
+                    GATEWAY,
+                    gateway.isRecorded() || roster.founded() > 1 ? gateway : GatewayNumber.of(1),
+                    entry.checkout().isEmpty() ? entry.seller() : entry.checkout(),
+                    roster,
+                    json);
+        }
+    }
+
+    /** @param owner the checkout, or a payout's seller */
+    public static void write(GatewayNumber gateway, String owner, GatewayRoster roster, JsonGenerator json) {
+        json.writeStringProperty(GATEWAY, roster.nameOf(gateway, owner));
+    }
+}

@@ -1,0 +1,112 @@
+package pay.tessaly.api.gateways;
+
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.engine.gateway.AccountReader;
+import pay.tessaly.engine.gateway.AccountReader.Account;
+import pay.tessaly.engine.gateway.AccountReader.Reading;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayLinks;
+import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.money.saga.Saga;
+
+/** Lets a gateway's address or key change only within its account, and gives no account two names. Either could move money twice. */
+record SwapGuard(Exchange exchange, GatewayLinks links) {
+    /** @param before null for a new gateway */
+    void check(@Nullable GatewayEntry before, GatewayEntry after, Runnable then) {
+        if (before != null && links.leadAlike(before, after)) {
+            then.run();
+            return;
+        }
+        requireNoTwin(after, other -> links.leadAlike(other, after));
+        read(after, reading -> {
+            Account found = reading.account();
+            Runnable ifItMayChange = () -> {
+                requireNoTwin(
+                        after,
+                        other -> found != null
+                                && accounts().recordedAt(other.place()).isSurely(found));
+                then.run();
+            };
+            if (before == null) {
+                ifItMayChange.run();
+            } else if (accounts().recordedAt(before.place()).isKnown()) {
+                requireSame(accounts().recordedAt(before.place()), reading);
+                ifItMayChange.run();
+            } else {
+                read(before, old -> compare(before, old, after, reading, ifItMayChange));
+            }
+        });
+    }
+
+    /** For a gateway with no mark on record. If nothing has settled there, only its holds tell it from another. */
+    private void compare(GatewayEntry before, Reading old, GatewayEntry after, Reading reading, Runnable then) {
+        Account own = old.account();
+        if (own != null && own.isKnown()) {
+            requireSame(own, reading);
+            then.run();
+            return;
+        }
+        if (old.refusesKey() && GatewayLinks.isSame(links.urlOf(before), links.urlOf(after))) {
+            // Its open work can't end without another key.
+            then.run();
+            return;
+        }
+        OpenWork.find(exchange, before.place(), then, saga -> {
+            requireRead(reading);
+            accounts()
+                    .findHold(
+                            after,
+                            Saga.hasOwner(saga) ? Saga.ownerOf(saga) : saga,
+                            isShown -> exchange.run(() -> {
+                                if (!isShown) {
+                                    throw new Problem(
+                                            409,
+                                            "other_account",
+                                            "nothing has settled at this gateway yet, and this url and key don't show the open payment "
+                                                    + saga);
+                                }
+                                then.run();
+                            }));
+        });
+    }
+
+    private static void requireSame(Account own, Reading reading) {
+        if (!own.mayBe(requireRead(reading))) {
+            throw new Problem(
+                    409,
+                    "other_account",
+                    "this url and key lead to another settlement feed than the gateway's; add that account under a new name");
+        }
+    }
+
+    private static Account requireRead(Reading reading) {
+        Account found = reading.account();
+        if (found == null) {
+            throw reading.refusesKey()
+                    ? Problem.invalid("key", "is refused by the gateway")
+                    : Problem.unavailable(
+                            "no settlement feed answers at this url, so nothing shows that it is the same account");
+        }
+        return found;
+    }
+
+    private void requireNoTwin(GatewayEntry entry, Predicate<GatewayEntry> isSameAccount) {
+        for (GatewayEntry other : GatewayRoster.of(exchange.placement()).all()) {
+            if (other.place() != entry.place() && isSameAccount.test(other)) {
+                throw new Problem(409, "same_account", "this account is already the gateway " + other.name());
+            }
+        }
+    }
+
+    private void read(GatewayEntry entry, Consumer<Reading> then) {
+        accounts().read(entry, reading -> exchange.run(() -> then.accept(reading)));
+    }
+
+    private AccountReader accounts() {
+        return new AccountReader(exchange.reactor(), links);
+    }
+}

@@ -1,0 +1,2 @@
+/** The calls that add, change and retire gateways. */
+package pay.tessaly.api.gateways;

@@ -1,0 +1,92 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.GatewayMoves;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.PaymentMethod;
+
+/**
+ * Says when one of a leader's authorizations {@link GatewayMoves moves} to another gateway. That may put a second hold on the card for a
+ * while, so a gateway that is healthy first gets the time to answer a replay.
+ */
+public final class Failovers {
+    private static final long PASS_EVERY_MS = 250;
+
+    /** One timeout, and a few replays. */
+    private static final long IN_DOUBT_FOR_MS = 10_000;
+
+    /** Each reads its checkout, and brings a call to a gateway that has just been given all new orders too. */
+    private static final int MOST_PER_PASS = 500;
+
+    private final Orchestrator orchestrator;
+    private final CallDispatcher dispatcher;
+    private final Gateways gateways;
+
+    /** The calls in doubt that are being moved, or never can be. */
+    private Set<InFlightCall> decided = new HashSet<>();
+
+    private long nextPassMs = Long.MIN_VALUE;
+
+    public Failovers(Orchestrator orchestrator, CallDispatcher dispatcher) {
+        this.orchestrator = orchestrator;
+        this.dispatcher = dispatcher;
+        gateways = dispatcher.gateways();
+    }
+
+    public void tick() {
+        long nowMs = dispatcher.loop().nowMs();
+        if (gateways.roster().count() == 1 || nowMs < nextPassMs || !dispatcher.mayCall()) {
+            return;
+        }
+        nextPassMs = nowMs + PASS_EVERY_MS;
+        if (gateways.roster().all().stream().noneMatch(entry -> isUsable(entry.place(), nowMs))) {
+            return;
+        }
+        Set<InFlightCall> before = decided;
+        decided = new HashSet<>();
+        int left = MOST_PER_PASS;
+        for (InFlightCall call : dispatcher.openAuthorizations()) {
+            if (before.contains(call)) {
+                decided.add(call);
+            } else if (left > 0 && isInDoubt(call, nowMs) && decide(call, nowMs)) {
+                left--;
+                decided.add(call);
+            }
+        }
+    }
+
+    private boolean isInDoubt(InFlightCall call, long nowMs) {
+        GatewayHealth health = call.scheduler.health();
+        if (health.isHealthy(nowMs)) {
+            return call.lacksOperation() && ageMs(call) >= Math.max(IN_DOUBT_FOR_MS, 2 * health.patienceMs());
+        }
+        return call.lacksOperation() || ageMs(call) >= health.patienceMs();
+    }
+
+    private long ageMs(InFlightCall call) {
+        return dispatcher.loop().wallMs() - call.call().sinceMs();
+    }
+
+    /** Returns false if it must wait for another of its gateways to be usable. */
+    private boolean decide(InFlightCall call, long nowMs) {
+        List<PaymentMethod> options = orchestrator.find(call.ref().owner()) instanceof Checkout checkout
+                ? GatewayMoves.optionsOf(checkout)
+                : List.of();
+        for (PaymentMethod next : options) {
+            if (isUsable(next.place(), nowMs)) {
+                dispatcher.leader().propose(new CheckoutCommand.FailOver(call.ref(), next.gateway()));
+                call.scheduler.failedOver();
+                return true;
+            }
+        }
+        return options.isEmpty();
+    }
+
+    private boolean isUsable(int place, long nowMs) {
+        return gateways.roster().isActive(place) && gateways.at(place).health().isHealthy(nowMs);
+    }
+}

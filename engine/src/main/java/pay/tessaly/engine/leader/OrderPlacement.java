@@ -1,0 +1,68 @@
+package pay.tessaly.engine.leader;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.admission.ShardAdmission;
+import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.gateway.Gateways;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PaymentMethod;
+import pay.tessaly.money.saga.GatewayNumber;
+
+/** Chooses a new order's gateway: the first in its order of preference that is active, healthy and has room for it. */
+record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop) {
+    private static final Answer NO_GATEWAY = Answer.unavailable("no gateway of this order is both active and healthy");
+
+    /** @param refusal null if the order is admitted */
+    record Choice(int place, @Nullable Answer refusal) {}
+
+    Choice admit(String id, Order order, FeatureLevel level) {
+        return order.paymentMethods().isEmpty() ? admitPlain(id, order, level) : admitListed(id, order);
+    }
+
+    private Choice admitListed(String id, Order order) {
+        Answer refusal = NO_GATEWAY;
+        for (PaymentMethod method : order.paymentMethods()) {
+            if (!order.needsCard() || takesOrder(method.place())) {
+                Choice choice = admitAt(method.place(), id, order);
+                if (choice.refusal == null) {
+                    return choice;
+                }
+                refusal = choice.refusal;
+            }
+        }
+        return new Choice(0, refusal);
+    }
+
+    /** If none is healthy, it waits at one that is active. Each order tries the others from another start, so that they share the load. */
+    private Choice admitPlain(String id, Order order, FeatureLevel level) {
+        GatewayRoster roster = gateways.roster();
+        int count = roster.founded();
+        int usual = roster.placeOf(GatewayNumber.BY_HASH, id);
+        if (!level.atLeast(FeatureLevel.V0_5)
+                || (count == 1 ? roster.isActive(usual) : takesOrder(usual))
+                || !order.needsCard()) {
+            return admitAt(usual, id, order);
+        }
+        int waitsAt = roster.isActive(usual) ? usual : -1;
+        for (int turn = 0; turn < count - 1; turn++) {
+            int place = (usual + 1 + (Math.floorMod(id.hashCode(), count - 1) + turn) % (count - 1)) % count;
+            if (takesOrder(place)) {
+                return admitAt(place, id, order);
+            }
+            waitsAt = waitsAt < 0 && roster.isActive(place) ? place : waitsAt;
+        }
+        return waitsAt < 0 ? new Choice(usual, NO_GATEWAY) : admitAt(waitsAt, id, order);
+    }
+
+    private boolean takesOrder(int place) {
+        return gateways.roster().isActive(place) && gateways.at(place).health().takesOrder(loop.nowMs());
+    }
+
+    private Choice admitAt(int place, String id, Order order) {
+        return new Choice(
+                place, admission.checkout(id, order, gateways.at(place).capacity()));
+    }
+}

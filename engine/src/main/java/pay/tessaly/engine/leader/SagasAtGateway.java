@@ -1,0 +1,48 @@
+package pay.tessaly.engine.leader;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.DeadlineIndex;
+import pay.tessaly.money.saga.OneStepSaga;
+import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SagaStateMachine;
+
+/** Answers {@link Query.OpenAt} for one shard. */
+record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
+    Reply onPage(long page) {
+        List<String> found = new ArrayList<>();
+        if (page == DeadlineIndex.NO_PAGE) {
+            sagas.forEachOpenSaga(saga -> {
+                if (found.isEmpty() && isHere(saga)) {
+                    found.add(saga.key());
+                }
+            });
+        }
+        long next = sagas instanceof Orchestrator shard
+                ? shard.parkedHolds().forEachOn(page, parked -> {
+                    String id = parked.key();
+                    if (found.isEmpty()
+                            && shard.ownership().owns(id)
+                            && isHere(Checkout.read(id, parked.value()))
+                            && shard.isOpen(id)) {
+                        found.add(id);
+                    }
+                })
+                : DeadlineIndex.NO_PAGE;
+        return Reply.of(out -> out.text(found.isEmpty() ? "" : found.getFirst()).number(next));
+    }
+
+    private boolean isHere(Saga saga) {
+        return switch (saga) {
+            case Checkout checkout ->
+                !checkout.steps().authorization().isUnused()
+                        && roster.placeOf(checkout.gateway(), checkout.key()) == place;
+            case OneStepSaga transfer -> roster.placeOf(transfer.gateway(), Saga.ownerOf(transfer.key())) == place;
+            default -> false;
+        };
+    }
+}
