@@ -52,7 +52,7 @@ public final class NoteViews {
     private static void metadata(Metadata metadata, JsonGenerator json) {
         if (!metadata.isEmpty()) {
             json.writeObjectPropertyStart("metadata");
-            metadata.pairs().forEach(json::writeStringProperty);
+            metadata.forEach(json::writeStringProperty);
             json.writeEndObject();
         }
     }

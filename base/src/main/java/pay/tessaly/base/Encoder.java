@@ -54,20 +54,7 @@ public final class Encoder {
     }
 
     public Encoder text(String value) {
-        // Nearly all text here is ASCII, which needs no array of its own.
-        int start = size;
-        int length = value.length();
-        number(length).reserve(length);
-        byte[] into = buffer;
-        int at = size;
-        int seen = 0;
-        for (int i = 0; i < length; i++) {
-            char next = value.charAt(i);
-            into[at + i] = (byte) next;
-            seen |= next;
-        }
-        size = seen < 0x80 ? size + length : start;
-        return seen < 0x80 ? this : bytes(value.getBytes(UTF_8));
+        return bytes(value.getBytes(UTF_8));
     }
 
     /** Like {@link #text(String)}, for a parser's buffer. */

@@ -38,7 +38,7 @@ final class Notes {
     }
 
     static void requireNoCardNumber(Metadata metadata) {
-        metadata.pairs().forEach((name, value) -> {
+        metadata.forEach((name, value) -> {
             Valid.requireNoCardNumber("metadata", name);
             Valid.requireNoCardNumber("metadata." + name, value);
         });

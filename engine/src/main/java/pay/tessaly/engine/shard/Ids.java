@@ -1,5 +1,7 @@
 package pay.tessaly.engine.shard;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 /** The form of the ids that callers choose. */
 public final class Ids {
     /** It follows the name of what broke it. */
@@ -23,8 +25,8 @@ public final class Ids {
             return false;
         }
         boolean valid = true;
-        for (int i = 0; i < text.length(); i++) {
-            valid &= IS_ALLOWED[Math.min(text.charAt(i), Byte.MAX_VALUE)];
+        for (byte next : text.getBytes(ISO_8859_1)) {
+            valid &= IS_ALLOWED[Math.min(next & 0xFF, Byte.MAX_VALUE)];
         }
         return valid;
     }

@@ -2,6 +2,7 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +76,7 @@ public final class Order implements Encodable {
             String paymentMethod,
             List<Leg> legs,
             Metadata metadata,
-            Map<String, Deferral> deferrals,
+            List<@Nullable Deferral> deferrals,
             @Nullable ThreeDSecure threeDSecure,
             List<PaymentMethod> paymentMethods) {}
 
@@ -218,7 +219,7 @@ public final class Order implements Encodable {
                     paymentMethod,
                     legs,
                     has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE,
-                    has(HAS_DEFERRALS) ? readDeferrals(legs, in) : Map.of(),
+                    has(HAS_DEFERRALS) ? readDeferrals(in) : List.of(),
                     has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null,
                     has(HAS_FIELDS) ? readMethods(in) : List.of());
         }
@@ -236,9 +237,19 @@ public final class Order implements Encodable {
                 from -> new Leg(from.text(), Split.read(from), has(HAS_FUNDING) ? Funding.read(from) : Funding.NONE));
     }
 
-    private static Map<String, Deferral> readDeferrals(List<Leg> legs, Decoder in) {
-        Map<String, Deferral> bySeller = new HashMap<>();
-        legs.forEach(leg -> bySeller.compute(leg.seller, (_, _) -> Deferral.readIfAny(in)));
+    private List<@Nullable Deferral> readDeferrals(Decoder in) {
+        List<@Nullable Deferral> byLeg = new ArrayList<>(legCount);
+        for (int leg = 0; leg < legCount; leg++) {
+            byLeg.add(Deferral.readIfAny(in));
+        }
+        return byLeg;
+    }
+
+    private Map<String, @Nullable Deferral> deferralsBySeller() {
+        Map<String, @Nullable Deferral> bySeller = new HashMap<>();
+        for (int leg = 0; leg < legCount; leg++) {
+            bySeller.put(legs().get(leg).seller, deferral(leg));
+        }
         return bySeller;
     }
 
@@ -315,7 +326,7 @@ public final class Order implements Encodable {
 
     /** Null if the leg is payable as soon as it is sold. */
     public @Nullable Deferral deferral(int leg) {
-        return has(HAS_DEFERRALS) ? details().deferrals.get(legs().get(leg).seller) : null;
+        return has(HAS_DEFERRALS) ? details().deferrals.get(leg) : null;
     }
 
     /** Whether any leg has a source, or is the platform's. */
@@ -380,7 +391,7 @@ public final class Order implements Encodable {
                 && timeoutS == other.timeoutS
                 && flags == other.flags
                 && metadata().equals(other.metadata())
-                && details().deferrals.equals(other.details().deferrals)
+                && deferralsBySeller().equals(other.deferralsBySeller())
                 && Objects.equals(threeDSecure(), other.threeDSecure())
                 && Set.copyOf(legs()).equals(Set.copyOf(other.legs()));
     }
