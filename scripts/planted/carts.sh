@@ -24,3 +24,8 @@ plant source-not-summed carts journal/Balances 'source.post(posting, position);'
 # A restore that lost history.
 plant cardless-leg-dropped carts-restore checkout/Reinstatement 'leg.card() > 0 || soldNothing(voiding)' true
 plant lost-refund-all-card carts-restore checkout/RefundTerms 'card + (parts.matches()' 'card + 0 * (parts.matches()'
+
+# Who did what.
+plant transfer-unaudited carts saga/Sagas 'effects.accepted(transfer.act());' ''
+plant audit-page-skips carts access/AuditFeed 'lines.isEmpty() || lines.getLast().end() == ends[shard]' true
+plant summary-card-gross carts journal/Turnover '!entry.funding().isEmpty()' false

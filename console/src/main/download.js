@@ -18,7 +18,7 @@ export async function downloadCsv(path, parameters, fileName) {
   /** @type {string | null} */
   let after = null;
   do {
-    const response = await request("GET", path + search({ ...parameters, format: "csv", limit: PAGE_ROWS, after }));
+    const response = await request("GET", path + search({ limit: PAGE_ROWS, ...parameters, format: "csv", after }));
     const page = await response.blob();
     pages.push(page);
     bytes += page.size;

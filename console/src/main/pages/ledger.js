@@ -5,6 +5,7 @@ import { downloadCsv } from "../download.js";
 import { form, h } from "../dom.js";
 import { money } from "../format.js";
 import { badge, button, code, empty, heading, here, quiet, section, table } from "../parts.js";
+import { askForPeriod, summaryPage } from "./summary.js";
 
 /** @type {Record<string, string>} */
 const MEANINGS = {
@@ -48,16 +49,21 @@ function trialBalance({ currency, debits, credits, accounts }) {
 }
 
 /** @param {string} day */
-function exportJournal(day) {
+function days(day) {
   /** @type {(label: string, name: string) => Element} */
   const date = (label, name) =>
     h("label.field", {}, label, h("input", { type: "date", name, value: day, required: true }));
+  return [date("First day", "from"), date("Last day", "to")];
+}
+
+/** @param {string} day */
+function exportJournal(day) {
   ask(
     {
       title: "Export the journal",
       lead: "Every entry of these UTC days as CSV, with a row for each posting. Amounts are in minor units, such as cents.",
       verb: "Download CSV",
-      fields: [date("First day", "from"), date("Last day", "to")],
+      fields: days(day),
     },
     async (field) => {
       const [from, to] = [field("from"), field("to")];
@@ -69,6 +75,9 @@ function exportJournal(day) {
 
 /** @param {Place} place */
 export async function ledgerPage({ query }) {
+  if (query.has("from")) {
+    return summaryPage(query);
+  }
   const asOf = query.get("as_of");
   /** @type {{currencies: TrialBalance[]}} */
   const { currencies } = await get(`/v1/trial-balance${search({ as_of: asOf })}`);
@@ -88,6 +97,7 @@ export async function ledgerPage({ query }) {
         ),
         h("button.button", {}, "Show"),
       ),
+      button("Sum up a period", () => askForPeriod(days(asOf ?? yesterday))),
       button("Export the journal", () => exportJournal(asOf ?? yesterday)),
     ),
     currencies.length

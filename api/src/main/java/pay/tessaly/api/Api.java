@@ -118,6 +118,10 @@ public final class Api {
             throw new Problem(401, "unauthorized", "the Authorization header must be Bearer and a valid key");
         }
         exchange.signIn(key);
+        if (key.limits().expiresAtMs() != KeyLimits.NEVER
+                && exchange.reactor().loop().wallMs() >= key.limits().expiresAtMs()) {
+            throw new Problem(401, "unauthorized", "this key has expired");
+        }
         if (key.state() != ApiKey.State.LIVE) {
             throw new Problem(
                     401,

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * <p>A revocation is a setting of its own that is never removed. So no order in which commands arrive can bring a key
  * back, and a name in the books always means the same key.
  */
-public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, State state) {
+public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, State state, KeyLimits limits) {
     public enum State {
         LIVE,
         /** It came from a backup, and may have been revoked since. */
@@ -21,7 +21,7 @@ public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, 
     }
 
     /** {@code TPAY_ADMIN_KEY}, which isn't stored. */
-    public static final ApiKey ROOT = new ApiKey("admin", Scope.ADMIN, "", 0, State.LIVE);
+    public static final ApiKey ROOT = new ApiKey("admin", Scope.ADMIN, "", 0, State.LIVE, KeyLimits.NONE);
 
     private static final String PREFIX = "key/";
 
@@ -35,7 +35,7 @@ public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, 
     }
 
     public String value() {
-        return scope.name() + ' ' + createdAtMs;
+        return scope.name() + ' ' + createdAtMs + limits.text();
     }
 
     public static String revocation(String name) {
@@ -66,7 +66,12 @@ public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, 
             String[] path = setting.split("/");
             String[] fields = value.split(" ");
             keys.add(new ApiKey(
-                    path[1], Scope.valueOf(fields[0]), path[2], Long.parseLong(fields[1]), stateOf(path[1], settings)));
+                    path[1],
+                    Scope.valueOf(fields[0]),
+                    path[2],
+                    Long.parseLong(fields[1]),
+                    stateOf(path[1], settings),
+                    KeyLimits.of(List.of(fields).subList(2, fields.length))));
         });
         return keys;
     }

@@ -1,11 +1,17 @@
 package pay.tessaly.api;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Member;
@@ -13,19 +19,38 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.http.Request;
+import pay.tessaly.money.part.AuditLog;
+import pay.tessaly.money.saga.Act;
 
 /**
  * One request's changes to the directory. Each has an id that is the same for every copy of the request, so a copy that
  * arrives late can't undo a later change. Each goes on once this node has it.
+ *
+ * @param subject for the audit log, if the path doesn't name what is changed
  */
-public record DirectoryWrites(Exchange exchange) {
+public record DirectoryWrites(Exchange exchange, String subject) {
     private static final String REQUEST_ID = "tpay-request-id";
     private static final long POLL_MS = 5;
     private static final int MAX_POLLS = 200;
     private static final int MAX_REVISIONS = 20;
 
+    /** The ledger may be down, as when an operator pauses intake. The audit log then gets the change later. */
+    private static final long FILING_MS = 500;
+
+    /** What the audit log calls the things under each path. The steps of backups and restores aren't in it. */
+    private static final Map<String, String> AUDITED = Map.of(
+            "keys", "key", "webhooks", "webhook", "gateways", "gateway", "gateway", "gateway", "intake", "intake");
+
+    public DirectoryWrites(Exchange exchange) {
+        this(exchange, "");
+    }
+
     /** Changes one of {@link Placement#settings}. An empty value removes it. */
     public void configure(String name, String value, Runnable then) {
+        if (act() != null) {
+            revise(idFor(name), SettingActs.nameFor(0), _ -> Map.of(name, value), MAX_REVISIONS, then);
+            return;
+        }
         write(
                 new DirectoryCommand.Configure(idFor(name), name, value),
                 answer -> await(answer.number(), MAX_POLLS, then));
@@ -47,10 +72,52 @@ public record DirectoryWrites(Exchange exchange) {
             throw Problem.of(new Answer.Unknown());
         }
         Placement read = exchange.placement();
-        write(new DirectoryCommand.Revise(id, prefix, read.settingsUnder(prefix), changes.apply(read)), answer -> {
+        Map<String, String> all = new TreeMap<>(changes.apply(read));
+        boolean isInEffect = all.entrySet().stream()
+                .allMatch(each -> !each.getValue().isEmpty()
+                        && each.getValue().equals(read.settings().get(each.getKey())));
+        Act act = isInEffect ? null : act();
+        if (act != null) {
+            all.put(SettingActs.nameFor(id), SettingActs.valueOf(act));
+        }
+        Runnable onceSaved = act == null ? then : () -> file(SettingActs.nameFor(id), act, then);
+        write(new DirectoryCommand.Revise(id, prefix, read.settingsUnder(prefix), all), answer -> {
             long version = answer.number();
-            await(version, MAX_POLLS, answer.flag() ? then : () -> revise(id, prefix, changes, triesLeft - 1, then));
+            await(
+                    version,
+                    MAX_POLLS,
+                    answer.flag() ? onceSaved : () -> revise(id, prefix, changes, triesLeft - 1, then));
         });
+    }
+
+    /** Null if the audit log doesn't take this request. A path's last word, such as {@code pause}, says what is done. */
+    private @Nullable Act act() {
+        Target target = exchange.target();
+        String thing = AUDITED.get(target.segment(2));
+        if (thing == null || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
+            return null;
+        }
+        String done = switch (exchange.request().method()) {
+            case "PUT" -> "changed";
+            case "DELETE" -> thing.equals("key") ? "revoked" : "removed";
+            default -> subject.isEmpty() ? target.segment(4).replaceFirst("e?$", "ed") : "created";
+        };
+        return Act.of(thing + '.' + done, subject.isEmpty() ? target.segment(3) : subject)
+                .by(Requesters.of(exchange));
+    }
+
+    /** The home shard would file it anyway. Doing so here too lets the caller read it in the audit log at once. */
+    private void file(String setting, Act act, Runnable then) {
+        ArrayDeque<Runnable> waiting = new ArrayDeque<>(List.of(then));
+        Runnable once = () -> {
+            if (!waiting.isEmpty()) {
+                exchange.run(waiting.remove());
+            }
+        };
+        exchange.reactor().loop().schedule(FILING_MS, once);
+        exchange.reactor()
+                .router()
+                .write(SettingActs.homeShard(exchange.placement()), AuditLog.file(setting, act), _ -> once.run());
     }
 
     public void setState(String node, Member.State state, Runnable then) {
@@ -70,14 +137,14 @@ public record DirectoryWrites(Exchange exchange) {
     }
 
     /** All of the request counts, so a caller who uses one id for two requests loses neither. */
-    private long idFor(String subject) {
+    private long idFor(String setting) {
         Request request = exchange.request();
         String given = request.headers().get(REQUEST_ID);
         if (given == null) {
             return exchange.reactor().loop().random().nextLong();
         }
         Encoder all = new Encoder().text(given).text(request.method()).text(request.target());
-        all.bytes(request.body()).text(subject);
+        all.bytes(request.body()).text(setting);
         return ByteBuffer.wrap(Sha256.newDigest().digest(all.toBytes())).getLong();
     }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.engine.json.JsonValue.Kind;
@@ -63,6 +64,15 @@ public final class Fields {
 
     public boolean has(String name) {
         return !object.field(name).is(Kind.MISSING);
+    }
+
+    /** For an object whose names the client chooses. */
+    public Set<String> namesIn(String name) {
+        return object.field(name).is(Kind.OBJECT)
+                ? new TreeSet<>(object.field(name).members().stream()
+                        .map(JsonValue::name)
+                        .toList())
+                : Set.of();
     }
 
     public boolean isEmptyList(String name) {

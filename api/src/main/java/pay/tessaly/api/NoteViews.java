@@ -22,6 +22,9 @@ public final class NoteViews {
         }
         declineCode(declined, json);
         returns(checkout.returns().total(), json);
+        if (!checkout.requester().actor().isEmpty()) {
+            Requesters.write(checkout.requester(), json);
+        }
         metadata(checkout.order().metadata(), json);
     }
 
@@ -36,7 +39,7 @@ public final class NoteViews {
 
     public static void refundNote(RefundNote note, JsonGenerator json) {
         Json.optional(json, "refund_reason", note.reason());
-        Json.optional(json, "key", note.keyName());
+        Requesters.write(note.requester(), json);
         metadata(note.metadata(), json);
     }
 

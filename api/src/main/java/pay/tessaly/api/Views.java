@@ -135,6 +135,7 @@ public final class Views {
                 .writeStringProperty("created_at", Json.time(payout.createdAtMs()));
         finishedAt(payout.finishedAtMs(), json);
         NoteViews.declineCode(payout.step(), json);
+        Requesters.write(payout.requester(), json);
         if (!payout.step().isUnused()) {
             GatewayJson.write(payout.gateway(), Saga.ownerOf(payout.key()), roster, json);
         }
@@ -199,6 +200,7 @@ public final class Views {
         if (adjustment != null) {
             json.writeStringProperty("reason", adjustment.reason()).writeStringProperty("key", adjustment.keyName());
         }
+        Requesters.write(entry.origin().requester(), json);
         Json.optional(json, "gateway_operation", entry.operation());
         GatewayJson.writeOf(entry, roster, json);
         Json.objects(

@@ -8,6 +8,7 @@ import pay.tessaly.cli.backup.RecoverCommand;
 import pay.tessaly.cli.backup.RestoreCommand;
 import pay.tessaly.cli.bench.BenchCommand;
 import pay.tessaly.cli.bench.DemoCommand;
+import pay.tessaly.cli.finance.AuditCommand;
 import pay.tessaly.cli.finance.BreaksCommand;
 import pay.tessaly.cli.finance.LateFactsCommand;
 import pay.tessaly.cli.finance.LedgerCommands;
@@ -62,6 +63,7 @@ final class Commands {
                     ReconcileCommand.class,
                     BreaksCommand.class,
                     LateFactsCommand.class,
+                    AuditCommand.class,
                     VerifyCommand.class),
             new Group(
                     "Run a cluster",

@@ -39,6 +39,7 @@ public final class Connection implements AutoCloseable {
 
     private final Nodes nodes;
     private final String key;
+    private final String actor;
     private final Retries retries;
     private final HttpClient http;
 
@@ -54,10 +55,31 @@ public final class Connection implements AutoCloseable {
         }
         this.nodes = new Nodes(urls);
         this.key = key;
+        actor = "";
         this.retries = retries;
         this.http = http.version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(CONNECT_TIMEOUT)
                 .build();
+    }
+
+    private Connection(Connection shared, String actor) {
+        nodes = shared.nodes;
+        key = shared.key;
+        this.actor = actor;
+        retries = shared.retries;
+        http = shared.http;
+    }
+
+    /**
+     * The same connections, with this {@code Tpay-Actor} on each call. Closing either closes both.
+     *
+     * @param person empty for none. The JDK's client would turn whatever isn't ASCII into question marks
+     */
+    public Connection actingFor(String person) {
+        if (!person.matches("[ -~]*")) {
+            throw new IllegalArgumentException("the actor must be printable ASCII");
+        }
+        return new Connection(this, person);
     }
 
     /** Returns a 2xx answer. An empty {@code json} sends no body. */
@@ -201,13 +223,15 @@ public final class Connection implements AutoCloseable {
     /** The request's own timeout ends with the headers, so a body that stalls needs this one. */
     private Reply attempt(String id, String method, String url, String json, Duration timeout)
             throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(NodeUrls.toCall(url))
+        HttpRequest.Builder request = HttpRequest.newBuilder(NodeUrls.toCall(url))
                 .header("Authorization", "Bearer " + key)
                 .header("Tpay-Request-Id", id)
                 .header("Content-Type", "application/json")
-                .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json))
-                .build();
-        CompletableFuture<HttpResponse<String>> answer = http.sendAsync(request, BodyHandlers.ofString());
+                .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));
+        if (!actor.isEmpty()) {
+            request.header("Tpay-Actor", actor);
+        }
+        CompletableFuture<HttpResponse<String>> answer = http.sendAsync(request.build(), BodyHandlers.ofString());
         try {
             HttpResponse<String> response = answer.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
             return new Reply(response.statusCode(), response.body(), response.headers());

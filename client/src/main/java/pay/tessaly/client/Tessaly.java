@@ -35,6 +35,11 @@ public final class Tessaly implements AutoCloseable {
         this.connection = connection;
     }
 
+    /** A client whose writes are saved with this person's name. It is cheap, and shares this one's connections: close only one. */
+    public Tessaly actingFor(String person) {
+        return new Tessaly(connection.actingFor(person));
+    }
+
     public Checkout createCheckout(String id, Order order, Wait wait) throws TessalyException, InterruptedException {
         return call("PUT", Paths.checkout(id), "", order.toJson(), wait, Checkout.class);
     }

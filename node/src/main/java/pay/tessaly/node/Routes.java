@@ -3,6 +3,7 @@ package pay.tessaly.node;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.access.AuditFeed;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.api.access.KeyRoutes;
 import pay.tessaly.api.backup.BackupRoutes;
@@ -54,6 +55,7 @@ final class Routes {
         routes.addAll(FullRefundCall.routes(resent));
         routes.addAll(SearchRoutes.ALL);
         routes.addAll(KeyRoutes.ALL);
+        routes.add(AuditFeed.ROUTE);
         routes.addAll(new GatewayRoutes(gateways.links(), gateways::on).routes());
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import pay.tessaly.api.events.EventViews;
+import pay.tessaly.backoffice.audit.AuditDuty;
 import pay.tessaly.backoffice.events.DeliveryPositions;
 import pay.tessaly.backoffice.events.EventsDuty;
 import pay.tessaly.backoffice.events.Receiver;
@@ -32,6 +33,7 @@ import pay.tessaly.engine.split.SplitDuty;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.saga.Reply;
@@ -97,6 +99,9 @@ record ShardDuties(
                 feedSorter,
                 site.meters());
         return new Duties(sagas)
+                .with(
+                        PartTag.AUDIT,
+                        new AuditDuty(site.reactor(), site.shard().id(), stint, state.part(AuditLog.class)))
                 .with(PartTag.RECONCILIATION, reconciling.lead(stint, sagas))
                 .with(
                         PartTag.WEBHOOKS,

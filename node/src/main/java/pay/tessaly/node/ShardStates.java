@@ -14,6 +14,7 @@ import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.journal.Balances;
+import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.reconcile.ReconciledSagas;
@@ -45,6 +46,7 @@ public final class ShardStates {
                 new ReleaseEvents(history, orchestrator),
                 new ReconciliationPart(checkouts.reconciliation()),
                 new DeliveryPositions(),
+                new AuditLog(history),
                 new StoredRuns(history),
                 new LaterSearches(history, ownership));
         return new ShardState(SplitState.addTo(parts, history, orchestrator), ownership, effects);
@@ -57,7 +59,8 @@ public final class ShardStates {
                 ledger.sagas(),
                 ledger.sagas().pending().untold(),
                 new ReconciliationPart(ledger.reconciliation()),
-                new DeliveryPositions());
+                new DeliveryPositions(),
+                new AuditLog(history));
         return new ShardState(parts, Ownership.WHOLE, effects);
     }
 }

@@ -7,6 +7,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,9 +16,13 @@ import pay.tessaly.api.ApiKey;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.KeyLimits;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Scope;
+import pay.tessaly.api.Valid;
+import pay.tessaly.api.finance.Times;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
@@ -40,7 +46,8 @@ public final class KeyRoutes {
     private KeyRoutes() {}
 
     private static void create(Exchange exchange) {
-        Fields body = exchange.body(Set.of("name", "scope"));
+        exchange.key().limits().requireNone("make other keys");
+        Fields body = exchange.body(Set.of("name", "scope", "expires_at", "max_amount"));
         String name = body.id("name");
         Scope scope = Scope.of(body.text("scope"));
         if (scope == null) {
@@ -51,8 +58,9 @@ public final class KeyRoutes {
         RANDOM.nextBytes(random);
         String secret = "tpk_" + HexFormat.of().formatHex(random);
         String hash = HexFormat.of().formatHex(Sha256.newDigest().digest(secret.getBytes(UTF_8)));
-        ApiKey key = new ApiKey(name, scope, hash, exchange.reactor().loop().wallMs(), ApiKey.State.LIVE);
-        new DirectoryWrites(exchange).revise(ApiKey.prefixOf(name), placement -> add(key, placement), () -> {
+        ApiKey key = new ApiKey(
+                name, scope, hash, exchange.reactor().loop().wallMs(), ApiKey.State.LIVE, limits(exchange, body));
+        new DirectoryWrites(exchange, name).revise(ApiKey.prefixOf(name), placement -> add(key, placement), () -> {
             // Another copy of this request may have made the key, with a secret that only its answer had.
             if (!exchange.placement().settings().containsKey(key.setting())) {
                 throw nameTaken();
@@ -60,6 +68,29 @@ public final class KeyRoutes {
             LOG.info("the key {} made the {} key {}", exchange.keyName(), scope.label(), name);
             exchange.json(200, json -> show(key, json.writeStringProperty("key", secret)));
         });
+    }
+
+    private static KeyLimits limits(Exchange exchange, Fields body) {
+        long expiresAtMs =
+                body.has("expires_at") ? Times.startMs("expires_at", body.text("expires_at")) : KeyLimits.NEVER;
+        if (expiresAtMs <= exchange.reactor().loop().wallMs()) {
+            throw body.invalid("expires_at", "must be in the future");
+        }
+        SortedMap<String, Long> maxAmounts = new TreeMap<>();
+        if (body.has("max_amount")) {
+            Set<String> codes = body.namesIn("max_amount");
+            Fields amounts = body.object("max_amount", codes);
+            codes.forEach(code -> maxAmounts.put(
+                    Valid.currency("a name in max_amount", code), amounts.whole(code, 0, Long.MAX_VALUE)));
+            if (maxAmounts.isEmpty() || maxAmounts.size() < codes.size()) {
+                throw body.invalid("max_amount", "must name one or more currencies, each once");
+            }
+        }
+        var limits = new KeyLimits(expiresAtMs, maxAmounts);
+        if (!limits.equals(KeyLimits.NONE)) {
+            exchange.requireLevel(FeatureLevel.V0_5);
+        }
+        return limits;
     }
 
     private static Map<String, String> add(ApiKey key, Placement placement) {
@@ -132,5 +163,13 @@ public final class KeyRoutes {
                 .writeStringProperty("created_at", Json.time(key.createdAtMs()))
                 .writeBooleanProperty("revoked", key.state() == ApiKey.State.REVOKED)
                 .writeBooleanProperty("suspended", key.state() == ApiKey.State.SUSPENDED);
+        KeyLimits limits = key.limits();
+        Json.optional(
+                json, "expires_at", limits.expiresAtMs() == KeyLimits.NEVER ? "" : Json.time(limits.expiresAtMs()));
+        if (limits.hasMaxAmounts()) {
+            json.writeObjectPropertyStart("max_amount");
+            limits.maxAmounts().forEach(json::writeNumberProperty);
+            json.writeEndObject();
+        }
     }
 }

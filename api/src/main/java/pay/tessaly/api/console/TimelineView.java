@@ -6,6 +6,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.LateFailures;
 import pay.tessaly.api.NoteViews;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Views;
 import pay.tessaly.engine.gateway.CallProgress;
 import pay.tessaly.engine.gateway.References;
@@ -60,6 +61,9 @@ record TimelineView(Exchange exchange, Inspection inspection) {
     private void whole(LateFailures failed, JsonGenerator json) {
         Checkout checkout = inspection.checkout();
         summary(json);
+        if (checkout.requester().actor().isEmpty()) {
+            Requesters.write(checkout.requester(), json);
+        }
         json.writeStringProperty("phase", Json.name(checkout.phase()))
                 .writeNumberProperty(
                         "shard",

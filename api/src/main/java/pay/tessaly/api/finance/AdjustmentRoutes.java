@@ -7,6 +7,7 @@ import java.util.Set;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Views;
@@ -26,6 +27,8 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Origin;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Verdict;
 
 /** Corrections by hand. Each is a new entry, and the answer is that entry. */
@@ -51,8 +54,9 @@ public final class AdjustmentRoutes {
             throw body.invalid("credit", "must be another account than debit");
         }
         Split amount = Split.whole(body.amount("amount"));
-        Entry entry =
-                new Entry(EntryKind.ADJUSTMENT, seller, body.currency("currency"), amount, "", id, "", adjustment);
+        Entry entry = new Entry(EntryKind.ADJUSTMENT, seller, body.currency("currency"), amount, "", id, "", adjustment)
+                .from(Origin.by(Requester.of("", Requesters.of(exchange).actor())));
+        exchange.key().limits().require(entry.currency(), amount.amount());
         Shard shard = Ledgers.of(exchange, seller);
         Ledgers.checkReason(
                 exchange,

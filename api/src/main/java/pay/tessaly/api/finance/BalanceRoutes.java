@@ -25,7 +25,8 @@ import tools.jackson.core.JsonGenerator;
 public final class BalanceRoutes {
     public static final List<Route> ALL = List.of(
             new Route("GET", "/v1/accounts/{name}", Route.Access.READ, BalanceRoutes::account),
-            new Route("GET", "/v1/trial-balance", Route.Access.READ, BalanceRoutes::trialBalance));
+            new Route("GET", "/v1/trial-balance", Route.Access.READ, BalanceRoutes::trialBalance),
+            new Route("GET", "/v1/ledger-summary", Route.Access.READ, exchange -> new LedgerSummary(exchange).run()));
 
     private BalanceRoutes() {}
 

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.backup.RestoreHolds;
@@ -47,8 +48,8 @@ public record HoldRoutes(boolean forAll) {
     }
 
     private void release(Exchange exchange) {
-        Origin origin =
-                Origin.by(exchange.keyName()).readableAt(exchange.placement().featureLevel());
+        Origin origin = Origin.by(Requesters.of(exchange))
+                .readableAt(exchange.placement().featureLevel());
         var release = new FinanceCommand.ReleaseHold(seller(exchange), id(exchange), origin);
         RestoreHolds.requireBooked(exchange, release.seller(), release.id(), () -> write(exchange, release));
     }

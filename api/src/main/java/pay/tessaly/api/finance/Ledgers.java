@@ -7,6 +7,7 @@ import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Target;
 import pay.tessaly.api.Valid;
@@ -45,7 +46,7 @@ final class Ledgers {
     }
 
     static void write(Exchange exchange, Shard shard, FinanceCommand command, Consumer<Decoder> then) {
-        exchange.write(shard, new LedgerCommand.OfFinance(command), then);
+        exchange.write(shard, Requesters.sign(exchange, new LedgerCommand.OfFinance(command)), then);
     }
 
     static void askHome(Exchange exchange, FinanceQuery query, Consumer<Decoder> then) {

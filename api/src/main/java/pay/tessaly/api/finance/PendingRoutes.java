@@ -5,6 +5,7 @@ import java.util.List;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.base.Decoder;
@@ -44,16 +45,19 @@ public final class PendingRoutes {
                 new Query.Find(id, Query.Until.KNOWN, 0),
                 found -> {
                     requireDeferredSale(Checkout.read(id, found), seller);
-                    exchange.write(Ledgers.of(exchange, seller), new LedgerCommand.Release(id, seller), answer -> {
-                        if (!answer.flag()) {
-                            // An earlier copy of the command may yet arrive behind the sale.
-                            throw new Problem(
-                                    504,
-                                    "outcome_unknown",
-                                    "the leg's sale is on its way to the ledger; send it again");
-                        }
-                        showOnceTold(exchange, answer, new Problem(504, "outcome_unknown", UNTOLD));
-                    });
+                    exchange.write(
+                            Ledgers.of(exchange, seller),
+                            Requesters.signIfActed(exchange, new LedgerCommand.Release(id, seller)),
+                            answer -> {
+                                if (!answer.flag()) {
+                                    // An earlier copy of the command may yet arrive behind the sale.
+                                    throw new Problem(
+                                            504,
+                                            "outcome_unknown",
+                                            "the leg's sale is on its way to the ledger; send it again");
+                                }
+                                showOnceTold(exchange, answer, new Problem(504, "outcome_unknown", UNTOLD));
+                            });
                 });
     }
 

@@ -46,6 +46,7 @@ public final class RunRoutes {
 
     private static void start(Exchange exchange) {
         String id = id(exchange, Run.MAX_ID_CHARS);
+        exchange.key().limits().requireNone("start a payout run, which pays any balance");
         write(
                 exchange,
                 new FinanceCommand.StartRun(
@@ -127,6 +128,7 @@ public final class RunRoutes {
 
     private static void addSchedule(Exchange exchange) {
         String id = id(exchange, Schedule.MAX_ID_CHARS);
+        exchange.key().limits().requireNone("schedule payout runs, which pay any balance");
         Fields body = exchange.body(Set.of("currency", "minimum", "gateway", "every_s", "first_at"));
         long firstAtMs = body.has("first_at") ? Times.startMs("first_at", body.text("first_at")) : 0;
         if (body.has("first_at") && firstAtMs <= 0) {

@@ -34,6 +34,7 @@ public final class TaxRoutes {
         Fields body = exchange.body(Set.of("currency", "amount"));
         String currency = body.currency("currency");
         long amount = body.amount("amount");
+        exchange.key().limits().require(currency, amount);
         RecoveryStage stage = RecoveryStage.of(exchange.placement());
         new TaxWithdrawal(exchange, currency, reading -> {
                     // Only finance knows what the lost cluster remitted. Until the resume its word counts, and until

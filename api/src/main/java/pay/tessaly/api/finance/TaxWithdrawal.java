@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.query.Query;
@@ -30,7 +31,9 @@ record TaxWithdrawal(Exchange exchange, String currency, Function<HeldTax.Readin
                 .router()
                 .write(
                         Ledgers.home(exchange).id(),
-                        new LedgerCommand.OfFinance(command.apply(new HeldTax.Reading(collected, delivered))),
+                        Requesters.sign(
+                                exchange,
+                                new LedgerCommand.OfFinance(command.apply(new HeldTax.Reading(collected, delivered)))),
                         ok -> verdict(ok) != Verdict.OK,
                         answer -> exchange.run(() -> {
                             if (verdict(answer) == Verdict.READ_AGAIN

@@ -2,6 +2,7 @@ package pay.tessaly.api.finance;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Target;
@@ -22,11 +23,17 @@ public final class Times {
     }
 
     /** The period between the request's {@code from} and {@code to}. Either may be left out. */
-    static Span period(Target target) {
+    public static Span period(Target target) {
+        return period(target, ZoneOffset.UTC);
+    }
+
+    /** With its days in that zone. */
+    static Span period(Target target, ZoneId zone) {
         String from = target.parameter("from");
         String to = target.parameter("to");
         Span timesMs = new Span(
-                from == null ? Long.MIN_VALUE : startMs("from", from), to == null ? Long.MAX_VALUE : endMs("to", to));
+                from == null ? Long.MIN_VALUE : parse("from", from, 0, zone),
+                to == null ? Long.MAX_VALUE : parse("to", to, 1, zone));
         if (timesMs.to() <= timesMs.from()) {
             throw Problem.invalid("to", "must be after from");
         }
@@ -35,22 +42,22 @@ public final class Times {
 
     /** A time, or the start of a day. */
     public static long startMs(String field, String text) {
-        return parse(field, text, 0);
+        return parse(field, text, 0, ZoneOffset.UTC);
     }
 
     /** A time, or the end of a day. */
     static long endMs(String field, String text) {
-        return parse(field, text, 1);
+        return parse(field, text, 1, ZoneOffset.UTC);
     }
 
-    private static long parse(String field, String text, int daysLater) {
+    private static long parse(String field, String text, int daysLater, ZoneId zone) {
         if (!isDate(text)) {
             return timeMs(field, text, "a date such as 2026-12-31, or a time such as 2026-12-31T09:30:00Z");
         }
         try {
             return LocalDate.parse(text)
                     .plusDays(daysLater)
-                    .atStartOfDay(ZoneOffset.UTC)
+                    .atStartOfDay(zone)
                     .toInstant()
                     .toEpochMilli();
         } catch (DateTimeException _) {

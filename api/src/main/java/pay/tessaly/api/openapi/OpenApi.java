@@ -35,6 +35,7 @@ public final class OpenApi {
             "payout-runs",
             "reconciliation",
             "events",
+            "audit",
             "gateways",
             "operations",
             "console");
@@ -138,6 +139,9 @@ public final class OpenApi {
                 .forEach(name -> parameters.addObject().put("$ref", "#/components/parameters/" + name.asString()));
         if (route.access() == Route.Access.ADMIN && !route.method().equals("GET")) {
             parameters.addObject().put("$ref", "#/components/parameters/requestId");
+        }
+        if (route.access() != Route.Access.GATEWAY && !route.method().equals("GET")) {
+            parameters.addObject().put("$ref", "#/components/parameters/actor");
         }
         if (call.has("body")) {
             content(

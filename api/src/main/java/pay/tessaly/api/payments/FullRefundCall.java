@@ -66,12 +66,15 @@ public final class FullRefundCall {
                         },
                         saved -> Notes.isSaved(
                                 note, FullRefund.Shown.read(saved).refund().note()),
-                        () -> resent.ifNeeded(exchange)
-                                .write(
-                                        exchange,
-                                        shard(),
-                                        new CheckoutCommand.RefundAll(checkout, id, seller, note),
-                                        this::onSaved));
+                        () -> RefundLimit.check(
+                                exchange,
+                                found -> RefundLimit.mostOf(found, seller),
+                                () -> resent.ifNeeded(exchange)
+                                        .write(
+                                                exchange,
+                                                shard(),
+                                                new CheckoutCommand.RefundAll(checkout, id, seller, note),
+                                                this::onSaved)));
     }
 
     private void read() {

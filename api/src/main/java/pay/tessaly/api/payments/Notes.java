@@ -6,6 +6,7 @@ import java.util.Map;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Valid;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.money.checkout.Metadata;
@@ -58,6 +59,6 @@ final class Notes {
         String reason = body.has("refund_reason")
                 ? Valid.text("refund_reason", body.text("refund_reason"), MAX_TEXT_CHARS)
                 : "";
-        return new RefundNote(reason, metadata(exchange, body), exchange.keyName());
+        return new RefundNote(reason, metadata(exchange, body), Requesters.of(exchange));
     }
 }

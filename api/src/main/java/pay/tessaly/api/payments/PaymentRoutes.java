@@ -6,6 +6,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.GatewayJson;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.ThreeDSecureJson;
@@ -25,7 +26,6 @@ import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Origin;
-import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
 
 /** Checkouts, refunds and payouts. */
@@ -96,6 +96,9 @@ public final class PaymentRoutes {
             call.stopAtChallenge();
         }
         exchange.requireLevel(order.since());
+        if (exchange.key().limits().hasMaxAmounts()) {
+            exchange.key().limits().require(order.currency(), order.grossTotal());
+        }
         call.checkIfNew(
                 () -> {
                     Valid.requireInUse("currency", order.currency());
@@ -155,7 +158,7 @@ public final class PaymentRoutes {
                     Notes.requireNoCardNumber(asked.note());
                 },
                 saved -> Notes.isSaved(asked.note(), saved.note()),
-                () -> call.write(asked, resent));
+                () -> RefundLimit.check(exchange, _ -> asked.amount(), () -> call.write(asked, resent)));
     }
 
     private static Allocation allocation(Fields body) {
@@ -176,8 +179,9 @@ public final class PaymentRoutes {
         String id = exchange.target().segment(5);
         String currency = body.currency("currency");
         long amount = body.amount("amount");
-        Origin origin =
-                Origin.by(exchange.keyName()).readableAt(exchange.placement().featureLevel());
+        exchange.key().limits().require(currency, amount);
+        Origin origin = Origin.by(Requesters.of(exchange))
+                .readableAt(exchange.placement().featureLevel());
         GatewayNumber wanted = GatewayJson.wanted(exchange, body);
         int shard = exchange.placement().owner(ShardKinds.LEDGER, seller).id();
         call.checkIfNew(
@@ -200,7 +204,7 @@ public final class PaymentRoutes {
                         methods.isEmpty()
                                 ? GatewayNumber.usualFor(exchange.target().segment(3), gateways)
                                 : methods.getFirst().gateway(),
-                        Requester.of(exchange.keyName(), ""))
+                        Requesters.of(exchange))
                 .readableAt(exchange.placement().featureLevel());
     }
 

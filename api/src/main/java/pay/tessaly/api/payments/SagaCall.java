@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
@@ -109,8 +110,14 @@ final class SagaCall<S extends Saga> {
     }
 
     void write(Command command) {
+        boolean isRoutine = !(command instanceof CheckoutCommand.CancelLeg
+                || (command instanceof CheckoutCommand.Signal signal
+                        && signal.action() == CheckoutCommand.Action.CANCEL));
         exchange.requireLevel(command.since());
-        exchange.write(shard, command, this::onSaga);
+        exchange.write(
+                shard,
+                isRoutine ? Requesters.signIfActed(exchange, command) : Requesters.sign(exchange, command),
+                this::onSaga);
         trace();
     }
 

@@ -7,6 +7,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
@@ -21,7 +22,6 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
-import pay.tessaly.money.saga.Requester;
 import tools.jackson.core.JsonGenerator;
 
 /** Moves a chargeback's cost from its seller to the platform. */
@@ -45,6 +45,7 @@ public final class AllocationRoutes {
         exchange.requireLevel(FeatureLevel.V0_5);
         findChargeback(exchange, fact -> {
             Movement chargeback = fact.movement();
+            exchange.key().limits().require(chargeback.currency(), moved.amount());
             var asked = new ChargebackAllocation(
                     fact.checkout(),
                     fact.seller(),
@@ -52,7 +53,7 @@ public final class AllocationRoutes {
                     chargeback.currency(),
                     chargeback.amount(),
                     moved,
-                    Requester.of(exchange.keyName(), ""),
+                    Requesters.of(exchange),
                     0);
             exchange.write(
                     ownerOf(fact, exchange), new CheckoutCommand.Allocate(asked), saved -> show(exchange, saved));
@@ -110,7 +111,7 @@ public final class AllocationRoutes {
                 .writeNumberProperty("fee", allocation.moved().fee())
                 .writeNumberProperty("tax", allocation.moved().tax())
                 .writeNumberProperty("platform_share", allocation.moved().rest())
-                .writeStringProperty("key", allocation.requester().key())
                 .writeStringProperty("created_at", Json.time(allocation.atMs()));
+        Requesters.write(allocation.requester(), json);
     }
 }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Valid;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
@@ -90,6 +91,17 @@ final class BreakResolution {
                     && found.difference().either().currency().isEmpty()) {
                 throw body.invalid("amount", "and currency must be given, since this row's can't be read");
             }
+            found.difference()
+                    .amounts()
+                    .forEach((code, sum) -> exchange.key().limits().require(code, Math.abs(sum)));
+            if (moves(direction)) {
+                Movement row = found.difference().either();
+                exchange.key()
+                        .limits()
+                        .require(
+                                currency.isEmpty() ? row.currency() : currency,
+                                currency.isEmpty() ? Math.abs(row.amount()) : amount);
+            }
             save();
         });
     }
@@ -99,7 +111,7 @@ final class BreakResolution {
         ReconcileCommand command = direction == null
                 ? new ReconcileCommand.Resolve(id.number(), keyName, how, note, version)
                 : new ReconcileCommand.ResolveUnknown(id.number(), keyName, how, note, direction, currency, amount);
-        exchange.write(id.shard(), PartTag.RECONCILIATION.address(command), answer -> {
+        exchange.write(id.shard(), Requesters.sign(exchange, PartTag.RECONCILIATION.address(command)), answer -> {
             requireResolvedAsAsked(Break.read(answer));
             BreakRoutes.show(exchange, id, MAX_POSTING_POLLS);
         });

@@ -57,6 +57,11 @@ components:
         application/problem+json:
           schema: {$ref: Problem}
   parameters:
+    actor:
+      name: Tpay-Actor
+      in: header
+      description: Whom the key's holder acts for, such as an agent. It is saved beside the key's name, and isn't checked.
+      schema: {type: string, maxLength: 255}
     requestId:
       name: Tpay-Request-Id
       in: header

@@ -52,3 +52,4 @@ schemas:
       platform_share: {$ref: PlatformShare}
       key: {type: string, description: The name of the key that made it.}
       created_at: {$ref: Time}
+      actor: {$ref: Actor}

@@ -204,6 +204,7 @@ schemas:
       cause: {type: string}
       reason: {$ref: Reason}
       key: {$ref: KeyName}
+      actor: {$ref: Actor}
       gateway_operation: {type: string}
       gateway: {type: string, description: "The one whose part of gateway:clearing it changes. A break's entry has none."}
       postings: {type: array, items: {$ref: Posting}}

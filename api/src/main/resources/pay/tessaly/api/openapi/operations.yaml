@@ -391,6 +391,8 @@ schemas:
     properties:
       name: {$ref: Id}
       scope: {$ref: Scope}
+      expires_at: {$ref: Time}
+      max_amount: {$ref: MaxAmount}
   Key:
     type: object
     required: [name, revoked]
@@ -398,6 +400,8 @@ schemas:
       name: {$ref: Id}
       key: {type: string}
       scope: {$ref: Scope}
+      expires_at: {$ref: Time}
+      max_amount: {$ref: MaxAmount}
       created_at: {$ref: Time}
       revoked: {type: boolean}
       suspended: {type: boolean}

@@ -118,6 +118,8 @@ schemas:
     type: object
     required: [id, status, version, shopper, currency, timeout_s, capture, legs, created_at]
     properties:
+      key: {$ref: KeyName}
+      actor: {$ref: Actor}
       id: {$ref: Id}
       status: {$ref: CheckoutStatus}
       version: {$ref: Version}
@@ -190,6 +192,7 @@ schemas:
       refund_reason: {$ref: RefundReason}
       metadata: {$ref: Metadata}
       key: {type: string, description: The name of the key that made it.}
+      actor: {$ref: Actor}
       checkout: {$ref: Id}
       seller: {$ref: Id}
       platform: {$ref: PlatformLeg}
@@ -206,6 +209,8 @@ schemas:
     type: object
     required: [id, status, version, seller, currency, amount, created_at]
     properties:
+      key: {$ref: KeyName}
+      actor: {$ref: Actor}
       id: {$ref: Id}
       status: {type: string, enum: [pending, paid, failed, returned]}
       version: {$ref: Version}

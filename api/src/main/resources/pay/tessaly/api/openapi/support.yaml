@@ -90,4 +90,5 @@ schemas:
       refund_reason: {$ref: RefundReason}
       metadata: {$ref: Metadata}
       key: {type: string, description: The name of the key that made it.}
+      actor: {$ref: Actor}
       refunds: {type: array, items: {$ref: Refund}}

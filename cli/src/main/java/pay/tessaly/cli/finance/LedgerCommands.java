@@ -104,6 +104,48 @@ public final class LedgerCommands extends RemoteCommand {
                         print);
     }
 
+    @Command(
+            description = "A period's sales, fees, refunds and other figures, with balances and each gateway's share.",
+            footer = {"", "Example: tpay ledger summary --from 2027-01-01 --to 2027-01-31 --time-zone Asia/Tokyo"})
+    void summary(
+            @Option(
+                            names = "--from",
+                            required = true,
+                            paramLabel = "DATE",
+                            description = "The first day, or a quarter hour.")
+                    String from,
+            @Option(
+                            names = "--to",
+                            required = true,
+                            paramLabel = "DATE",
+                            description = "The last day, or a quarter hour to stop before.")
+                    String to,
+            @Option(names = "--time-zone", paramLabel = "NAME", description = "That of the days. Default: UTC.")
+                    @Nullable
+                    String zone,
+            @Option(names = "--csv", description = "Print CSV instead, with a row for each figure.") boolean csv,
+            @Option(names = "--amounts", paramLabel = "UNITS", description = AMOUNTS) @Nullable String amounts)
+            throws InterruptedException {
+        Reply reply = remote().fetch(
+                        "/v1/ledger-summary",
+                        fields(
+                                "from",
+                                from,
+                                "to",
+                                to,
+                                "time_zone",
+                                zone,
+                                "format",
+                                csv ? "csv" : "json",
+                                "amounts",
+                                amounts));
+        if (csv || output.isJson()) {
+            OUT.print(csv ? reply.text() : reply.text() + '\n');
+        } else {
+            printCurrencies(reply.json());
+        }
+    }
+
     @Command(description = "The sellers whose payable balance is below zero.")
     void debts(
             @Option(names = "--currency", paramLabel = "CODE", description = "Only those in this currency.") @Nullable
@@ -120,7 +162,13 @@ public final class LedgerCommands extends RemoteCommand {
         JsonNode answer = remote().get("/v1/trial-balance", fields("as_of", asOf));
         if (output.isJson()) {
             output.object(answer);
-        } else if (answer.path("currencies").isEmpty()) {
+        } else {
+            printCurrencies(answer);
+        }
+    }
+
+    private void printCurrencies(JsonNode answer) {
+        if (answer.path("currencies").isEmpty()) {
             OUT.println("Nothing is posted.");
         } else {
             answer.path("currencies").forEach(currency -> {

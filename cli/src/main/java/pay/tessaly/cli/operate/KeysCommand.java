@@ -4,6 +4,8 @@ import static pay.tessaly.cli.remote.Remote.fields;
 import static pay.tessaly.client.Paths.path;
 
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,15 +22,38 @@ public final class KeysCommand extends RemoteCommand {
                             required = true,
                             paramLabel = "SCOPE",
                             description = "checkout, support, finance, read-only, metrics or admin.")
-                    String scope)
+                    String scope,
+            @Option(
+                            names = "--expires-at",
+                            paramLabel = "TIME",
+                            description = "Such as 2027-06-30T00:00:00Z. Default: never.")
+                    @Nullable
+                    String expiresAt,
+            @Option(
+                            names = "--max-amount",
+                            paramLabel = "CODE=MINOR_UNITS",
+                            description =
+                                    "The most that one request may move. Repeat it for each currency that the key may use.")
+                    @Nullable
+                    Map<String, Long> maxAmounts)
             throws InterruptedException {
-        JsonNode answer = remote().call("POST", "/v1/keys", fields("name", name, "scope", scope));
+        JsonNode answer = remote().call(
+                        "POST",
+                        "/v1/keys",
+                        fields("name", name, "scope", scope, "expires_at", expiresAt, "max_amount", maxAmounts));
         output.say(answer, answer.path("key").asString());
     }
 
     @Command(description = "List the keys' names and scopes.")
     void list() throws InterruptedException {
-        output.list(remote().get("/v1/keys").path("keys"), "name", "scope", "revoked", "created_at", "suspended");
+        output.list(
+                remote().get("/v1/keys").path("keys"),
+                "name",
+                "scope",
+                "revoked",
+                "created_at",
+                "suspended",
+                "expires_at");
     }
 
     @Command(

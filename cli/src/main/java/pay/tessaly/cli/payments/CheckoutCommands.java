@@ -187,10 +187,10 @@ public final class CheckoutCommands extends PaymentCommand {
     /** One leg, and how much of it. */
     static final class Shipment {
         @Option(
-                names = {"--seller", "--platform"},
+                names = "--seller",
                 required = true,
                 paramLabel = "ID",
-                description = ONE_LEG)
+                description = ONE_LEG + " For a leg of the platform, give its name.")
         private String seller;
 
         @Option(names = "--amount", paramLabel = "MINOR_UNITS", description = "Default: all of the leg.")

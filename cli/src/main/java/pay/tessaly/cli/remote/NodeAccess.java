@@ -38,7 +38,8 @@ public final class NodeAccess {
     public Remote connect() {
         try {
             Destination destination = destination();
-            return new Remote(new Connection(destination.urls(), destination.key(), RETRIES));
+            return new Remote(new Connection(destination.urls(), destination.key(), RETRIES)
+                    .actingFor(variable("TPAY_ACTOR").orElse("")));
         } catch (IllegalArgumentException e) {
             throw CommandFailure.misuse(String.valueOf(e.getMessage()));
         }

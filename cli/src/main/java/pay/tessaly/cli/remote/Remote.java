@@ -51,7 +51,12 @@ public record Remote(Connection connection) {
     }
 
     public JsonNode get(String path, Map<String, Object> parameters) throws InterruptedException {
-        return get(path + query(parameters));
+        return fetch(path, parameters).json();
+    }
+
+    /** For an answer that may be CSV. */
+    public Reply fetch(String path, Map<String, Object> parameters) throws InterruptedException {
+        return send("GET", path + query(parameters), "");
     }
 
     public JsonNode put(String path, Map<String, Object> body) throws InterruptedException {
@@ -81,7 +86,7 @@ public record Remote(Connection connection) {
         Map<String, Object> paged = new LinkedHashMap<>(parameters);
         paged.put("limit", PAGE_ITEMS);
         while (true) {
-            Reply page = send("GET", path + query(paged), "");
+            Reply page = fetch(path, paged);
             each.accept(page);
             Output.requireWritten();
             JsonNode json = page.json();

@@ -46,7 +46,8 @@ public record ChargebackAllocation(
     public void write(Encoder out) {
         moved.write(
                 out.text(checkout).text(seller).text(operation).text(currency).number(chargeback));
-        out.text(requester.key()).text(requester.actor()).number(atMs);
+        requester.write(out);
+        out.number(atMs);
     }
 
     public static ChargebackAllocation read(Decoder in) {
@@ -57,7 +58,7 @@ public record ChargebackAllocation(
                 in.text(),
                 in.number(),
                 Split.read(in),
-                Requester.of(in.text(), in.text()),
+                Requester.read(in),
                 in.number());
     }
 }

@@ -13,6 +13,7 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.GatewaySet;
@@ -141,13 +142,19 @@ public final class Checkout implements Saga {
         if (phase.isUndecided()) {
             giveUp(why, context);
             advance(context);
+            context.effects().accepted(act("checkout.canceled"));
         }
         return Verdict.OK;
+    }
+
+    private Act act(String type) {
+        return Act.of(type, "").about(id, "");
     }
 
     Verdict capture(Context context) {
         if (!captureAsked && phase.isUndecided()) {
             captureAsked = true;
+            context.effects().accepted(act("checkout.captured"));
             if (order.manualCapture()) {
                 deadlineMs = context.nowMs() + order.timeoutS() * 1000L;
             }

@@ -12,6 +12,7 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.OperationRef;
@@ -190,6 +191,15 @@ public final class Clawbacks {
         new Review(checkout, leg, balance, context).run(false);
         ChargebackAllocation saved = asked.at(context.nowMs());
         refundable.history().append(Stored.CHARGEBACK_ALLOCATION, saved.key(), saved);
+        context.effects()
+                .accepted(new Act(
+                        "chargeback.allocated",
+                        saved.checkout(),
+                        saved.seller(),
+                        saved.operation(),
+                        saved.currency(),
+                        moved.amount(),
+                        saved.requester()));
         return Reply.of(saved);
     }
 

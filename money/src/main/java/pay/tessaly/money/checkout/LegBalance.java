@@ -114,6 +114,20 @@ public final class LegBalance implements Encodable {
                         .isEmpty();
     }
 
+    /**
+     * A lost refund's funding, with what a source has no room for moved to those that have. An earlier refund with no call was
+     * worked out anew, and may have rounded otherwise.
+     */
+    Funding fitted(Order.Leg leg, Funding lost) {
+        Funding left = leg.funding().beyond(fundingRefunded);
+        Funding over = lost.beyond(left);
+        if (over.isEmpty() || lost.total() > left.total()) {
+            return lost;
+        }
+        Funding kept = lost.beyond(over);
+        return kept.plus(left.beyond(kept).next(0, Funding.NONE, 0, over.total()));
+    }
+
     /** The sources' part of the next refund. What a chargeback has taken counts as if the card hadn't paid it. */
     Funding nextFunding(Order.Leg leg, long amount) {
         return leg.funding().next(leg.card() - bySeller, fundingRefunded, leg.card() - cardUnrefunded(leg), amount);

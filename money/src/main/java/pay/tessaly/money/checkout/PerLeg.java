@@ -15,7 +15,9 @@ import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
@@ -116,6 +118,7 @@ public final class PerLeg implements Encodable {
         shipped.state = State.CAPTURING;
         shipped.terms = terms;
         shipped.captureId = id;
+        context.effects().accepted(act("leg.captured", id, checkout, leg));
         checkout.advance(context);
         return Verdict.OK;
     }
@@ -132,9 +135,22 @@ public final class PerLeg implements Encodable {
         }
         PerLeg all = of(checkout);
         all.end(leg, State.CANCELED, context);
+        context.effects().accepted(act("leg.canceled", "", checkout, leg));
         all.giveUpIfAllDropped(checkout, context);
         checkout.advance(context);
         return Verdict.OK;
+    }
+
+    private static Act act(String type, String id, Checkout checkout, int leg) {
+        Order.Leg sold = checkout.sold(leg);
+        return new Act(
+                type,
+                checkout.key(),
+                sold.seller(),
+                id,
+                checkout.order().currency(),
+                sold.split().amount(),
+                Requester.UNKNOWN);
     }
 
     static PerLeg of(Checkout checkout) {

@@ -11,6 +11,7 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -214,6 +215,18 @@ public final class Refund extends OneStepSaga {
     @Override
     public boolean isFinal() {
         return phase != Phase.PENDING;
+    }
+
+    @Override
+    public Act act() {
+        return new Act(
+                isFinal() ? "refund.refused" : "refund.created",
+                Saga.ownerOf(key),
+                seller,
+                Saga.idOf(key),
+                currency,
+                split().amount(),
+                note.requester());
     }
 
     public Phase phase() {

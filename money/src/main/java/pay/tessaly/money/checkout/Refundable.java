@@ -44,7 +44,7 @@ public record Refundable(ShardHistory history) {
     @Nullable
     RefundShares takeAgain(String checkout, Order.Leg leg, long amount, @Nullable RefundShares lost) {
         LegBalance balance = find(checkout, leg.seller());
-        Funding funding = lost == null ? Funding.NONE : lost.funding();
+        Funding funding = lost == null ? Funding.NONE : balance.fitted(leg, lost.funding());
         if (!balance.hasRoomFor(leg, amount - funding.total(), funding)) {
             return null;
         }
@@ -54,7 +54,7 @@ public record Refundable(ShardHistory history) {
                 && (lost.isAllocated()
                         || balance.isAllocated()
                         || fitsIn(leg.split(), balance.refunded.plus(lost.split())))) {
-            shares = lost;
+            shares = new RefundShares(lost.split(), funding, lost.platformShare(), lost.usual());
             balance.mayBeUneven = true;
         }
         return take(checkout, leg, balance, shares);

@@ -262,9 +262,13 @@ public final class Restoration implements Encodable {
                 funding.plus(balance.fundingRefunded).beyond(sold.funding()));
     }
 
-    private static Funding fundingOf(RestorationCommand.BookRefund shown, Order.Leg sold) {
+    private Funding fundingOf(RestorationCommand.BookRefund shown, Order.Leg sold) {
         RefundTerms terms = RefundTerms.parse(shown.terms(), shown.asked().amount(), sold.funding());
-        return terms == null ? Funding.NONE : terms.shares().funding();
+        return terms == null
+                ? Funding.NONE
+                : shard.refundable()
+                        .find(shown.subject(), sold.seller())
+                        .fitted(sold, terms.shares().funding());
     }
 
     /** A refund that failed late came before those that have taken its room, and gives that back within the command. */

@@ -8,7 +8,10 @@ import pay.tessaly.money.journal.Adjustment;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.PlacedEntry;
+import pay.tessaly.money.saga.Act;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 
@@ -27,13 +30,24 @@ final class Adjustments {
         return filed.find(Saga.key(seller, id));
     }
 
-    Reply post(Entry entry, long nowMs) {
+    Reply post(Entry entry, long nowMs, Effects effects) {
         PlacedEntry known = find(entry.seller(), entry.transfer());
         if (known != null) {
             return meanSame(known.entry(), entry) ? Reply.of(known) : Verdict.ID_REUSED;
         }
         PlacedEntry placed = PlacedEntry.at(filed.history(), journal.post(entry, nowMs));
         filed.add(Saga.key(entry.seller(), entry.transfer()), placed);
+        var requester = new Requester(
+                requireNonNull(entry.adjustment()).keyName(),
+                entry.origin().requester().actor());
+        effects.accepted(new Act(
+                "adjustment.posted",
+                "",
+                entry.seller(),
+                entry.transfer(),
+                entry.currency(),
+                entry.split().amount(),
+                requester));
         return Reply.of(placed);
     }
 

@@ -56,15 +56,16 @@ public final class Finance implements Encodable {
 
     public Reply apply(FinanceCommand command, long nowMs, Effects effects) {
         return switch (command) {
-            case FinanceCommand.Adjust adjust -> adjustments.post(adjust.entry(), nowMs);
+            case FinanceCommand.Adjust adjust -> adjustments.post(adjust.entry(), nowMs, effects);
             case FinanceCommand.ClaimTax claim -> heldTax.claim(claim.entry(), claim.reading());
-            case FinanceCommand.Remit remit -> remittances.remit(remit, true, nowMs);
-            case FinanceCommand.RemitIfHeld(FinanceCommand.Remit remit) -> remittances.remit(remit, false, nowMs);
-            case FinanceCommand.PlaceHold place -> holds.place(place, nowMs);
-            case FinanceCommand.ReleaseHold release -> holds.release(release, nowMs, level.get());
+            case FinanceCommand.Remit remit -> remittances.remit(remit, true, nowMs, effects);
+            case FinanceCommand.RemitIfHeld(FinanceCommand.Remit remit) ->
+                remittances.remit(remit, false, nowMs, effects);
+            case FinanceCommand.PlaceHold place -> holds.place(place, nowMs, effects);
+            case FinanceCommand.ReleaseHold release -> holds.release(release, nowMs, level.get(), effects);
             case FinanceCommand.CopyHold(Hold hold) -> holds.merge(hold);
-            case FinanceCommand.StartRun(String id, Terms terms) -> runs.start(id, terms, "", nowMs);
-            case FinanceCommand.CancelRun(String id) -> runs.cancel(id);
+            case FinanceCommand.StartRun(String id, Terms terms) -> runs.start(id, terms, "", nowMs, effects);
+            case FinanceCommand.CancelRun(String id) -> runs.cancel(id, effects);
             case FinanceCommand.FinishRun(String id, Progress summary) -> runs.finish(id, summary, nowMs);
             case FinanceCommand.StartSweep(String run, Terms terms) -> sweeps.start(run, terms);
             case FinanceCommand.StopSweep(String run) -> sweeps.stop(run);
@@ -73,8 +74,8 @@ public final class Finance implements Encodable {
                 gatewayFunds.countOld(gateways);
                 yield Verdict.OK;
             }
-            case FinanceCommand.AddSchedule(String id, Schedule.Plan plan) -> schedules.add(id, plan, nowMs);
-            case FinanceCommand.StopSchedule(String id) -> schedules.stop(id);
+            case FinanceCommand.AddSchedule(String id, Schedule.Plan plan) -> schedules.add(id, plan, nowMs, effects);
+            case FinanceCommand.StopSchedule(String id) -> schedules.stop(id, effects);
             case FinanceCommand.StartDueRuns() -> schedules.startDue(nowMs);
             case FinanceCommand.Delivered(long number) -> notices.delivered(number);
             case FinanceCommand.Notify(List<FinanceCommand> several) -> {

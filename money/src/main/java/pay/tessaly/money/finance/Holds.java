@@ -9,6 +9,8 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.saga.Act;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -44,7 +46,7 @@ public final class Holds implements Encodable {
         return hold != null ? hold : released.find(Saga.key(seller, id));
     }
 
-    Reply place(FinanceCommand.PlaceHold asked, long nowMs) {
+    Reply place(FinanceCommand.PlaceHold asked, long nowMs, Effects effects) {
         Hold known = find(asked.seller(), asked.id());
         if (known != null) {
             return known.reason().equals(asked.reason()) ? Reply.of(known) : Verdict.ID_REUSED;
@@ -52,10 +54,11 @@ public final class Holds implements Encodable {
         if (on(asked.seller()).size() >= MAX_PER_SELLER || notices.isFull()) {
             return Verdict.TOO_MANY_OPEN;
         }
+        effects.accepted(Act.of("hold.placed", asked.id()).about("", asked.seller()));
         return change(new Hold(asked.seller(), asked.id(), asked.reason(), asked.keyName(), nowMs, null));
     }
 
-    Reply release(FinanceCommand.ReleaseHold asked, long nowMs, FeatureLevel level) {
+    Reply release(FinanceCommand.ReleaseHold asked, long nowMs, FeatureLevel level, Effects effects) {
         Hold known = find(asked.seller(), asked.id());
         if (known == null) {
             return Verdict.NOT_FOUND;
@@ -63,7 +66,13 @@ public final class Holds implements Encodable {
         Hold.Release release = level.atLeast(FeatureLevel.V0_5)
                 ? new Hold.Release(asked.origin().requester().key(), Math.max(known.createdAtMs(), nowMs))
                 : Hold.Release.UNRECORDED;
-        return known.released() ? Reply.of(known) : change(known.with(release));
+        if (known.released()) {
+            return Reply.of(known);
+        }
+        effects.accepted(Act.of("hold.released", asked.id())
+                .about("", asked.seller())
+                .by(asked.origin().requester()));
+        return change(known.with(release));
     }
 
     private Reply change(Hold hold) {

@@ -7,6 +7,8 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Trail;
+import pay.tessaly.money.saga.Act;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -29,7 +31,7 @@ final class Remittances {
         return filed.find(id);
     }
 
-    Reply remit(FinanceCommand.Remit asked, boolean mayFail, long nowMs) {
+    Reply remit(FinanceCommand.Remit asked, boolean mayFail, long nowMs, Effects effects) {
         Remittance known = filed.find(asked.id());
         if (known != null) {
             return known.currency().equals(asked.currency()) && known.amount() == asked.amount()
@@ -51,6 +53,8 @@ final class Remittances {
         var remittance = new Remittance(asked.id(), asked.currency(), asked.amount(), asked.keyName(), nowMs, position);
         filed.add(asked.id(), remittance);
         ids.add(out -> out.text(asked.id()));
+        effects.accepted(Act.of(verdict == Verdict.OK ? "remittance.posted" : "remittance.refused", asked.id())
+                .worth(asked.currency(), asked.amount()));
         return Reply.of(remittance);
     }
 }

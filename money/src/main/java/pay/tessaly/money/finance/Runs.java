@@ -10,6 +10,8 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Trail;
+import pay.tessaly.money.saga.Act;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -42,7 +44,7 @@ public final class Runs implements Encodable {
         return open.size() >= MAX_OPEN || notices.isFull();
     }
 
-    Reply start(String id, Terms terms, String schedule, long nowMs) {
+    Reply start(String id, Terms terms, String schedule, long nowMs, Effects effects) {
         Run known = find(id);
         if (known != null) {
             return known.terms().equals(terms) ? Reply.of(known) : Verdict.ID_REUSED;
@@ -52,15 +54,17 @@ public final class Runs implements Encodable {
         }
         Run run = new Run(id, terms, schedule, nowMs, false, 0, new Progress());
         open.put(id, run);
+        effects.accepted(Act.of("run.started", id).worth(terms.currency(), 0));
         ids.add(out -> out.text(id));
         notices.add(new FinanceCommand.StartSweep(id, terms));
         return Reply.of(run);
     }
 
-    Reply cancel(String id) {
+    Reply cancel(String id, Effects effects) {
         Run run = open.get(id);
         if (run != null && !run.canceled()) {
             open.put(id, run.cancel());
+            effects.accepted(Act.of("run.canceled", id));
             notices.add(new FinanceCommand.StopSweep(id));
         }
         return Finance.found(find(id));

@@ -8,6 +8,8 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.saga.Act;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -34,7 +36,7 @@ public final class Schedules implements Encodable {
         return schedule != null ? schedule : stopped.find(id);
     }
 
-    Reply add(String id, Schedule.Plan plan, long nowMs) {
+    Reply add(String id, Schedule.Plan plan, long nowMs, Effects effects) {
         Schedule known = find(id);
         if (known != null) {
             return known.plan().equals(plan) ? Reply.of(known) : Verdict.ID_REUSED;
@@ -45,13 +47,15 @@ public final class Schedules implements Encodable {
         Schedule schedule =
                 new Schedule(id, plan, plan.firstAtMs() == 0 ? nowMs : plan.firstAtMs(), false).after(nowMs);
         active.put(id, schedule);
+        effects.accepted(Act.of("schedule.added", id).worth(plan.terms().currency(), 0));
         return Reply.of(schedule);
     }
 
-    Reply stop(String id) {
+    Reply stop(String id, Effects effects) {
         Schedule schedule = active.remove(id);
         if (schedule != null) {
             stopped.add(id, new Schedule(id, schedule.plan(), schedule.nextAtMs(), true));
+            effects.accepted(Act.of("schedule.stopped", id));
         }
         return Finance.found(find(id));
     }
@@ -71,7 +75,7 @@ public final class Schedules implements Encodable {
             if (isDue(each.getValue(), nowMs)) {
                 Schedule next = each.getValue().after(nowMs);
                 each.setValue(next);
-                runs.start(next.lastRunId(), next.plan().terms(), next.id(), nowMs);
+                runs.start(next.lastRunId(), next.plan().terms(), next.id(), nowMs, Effects.NONE);
             }
         }
         return Verdict.OK;

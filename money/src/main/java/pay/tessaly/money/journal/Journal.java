@@ -17,8 +17,10 @@ public final class Journal implements Encodable {
     private final Balances balances;
     private final Days days;
     private final TimeMarks marks;
+    private final QuarterHours quarterHours;
     private final GatewayFunds gatewayFunds;
     private boolean marksTimes;
+    private boolean countsTurnover;
     private boolean shortensRecords;
     private long lastPostedAtMs;
     private long floorMs;
@@ -29,10 +31,12 @@ public final class Journal implements Encodable {
         days = new Days(history);
         gatewayFunds = new GatewayFunds(history);
         marks = new TimeMarks(history);
+        quarterHours = new QuarterHours(history, this);
     }
 
     public void upgrade(FeatureLevel level) {
         balances.upgrade(level);
+        countsTurnover = level.atLeast(FeatureLevel.V0_5);
         marksTimes = level.atLeast(FeatureLevel.V0_3);
         shortensRecords = level.atLeast(FeatureLevel.V0_5);
     }
@@ -44,6 +48,9 @@ public final class Journal implements Encodable {
 
     public long post(Entry entry, EntryRecord record, long commandMs) {
         long nowMs = Math.max(commandMs, floorMs);
+        if (countsTurnover) {
+            quarterHours.count(entry, Math.max(lastPostedAtMs, nowMs));
+        }
         if (Days.of(nowMs) > Days.of(lastPostedAtMs)) {
             days.start(Days.of(nowMs), balances.byCurrency());
         }
@@ -79,6 +86,19 @@ public final class Journal implements Encodable {
     /** A position in the history that no entry of this time or later comes before, and that is close to the first. */
     public long positionBefore(long timeMs) {
         return Math.max(days.startOf(Days.of(timeMs)), marks.lastBefore(timeMs, chain.entries()));
+    }
+
+    long startOfDay(long day) {
+        return days.startOf(day);
+    }
+
+    long lastPostedAtMs() {
+        return lastPostedAtMs;
+    }
+
+    /** Its binary form is stored at the end of the ledger's. */
+    public QuarterHours quarterHours() {
+        return quarterHours;
     }
 
     public boolean isEmpty() {

@@ -97,19 +97,23 @@ public final class Totals implements Encodable {
 
     private void add(int low, long amount) {
         if (low < length) {
-            long sum = words[first + low] + amount;
-            words[first + low] = sum & Long.MAX_VALUE;
-            words[first + low + 1] += sum >>> LOW_BITS;
+            addTo(words, first + low, amount);
         }
     }
 
+    /** Adds to the sum whose low and high word start there. */
+    static void addTo(long[] words, int low, long amount) {
+        long sum = words[low] + amount;
+        words[low] = sum & Long.MAX_VALUE;
+        words[low + 1] += sum >>> LOW_BITS;
+    }
+
     private BigInteger sum(int low) {
-        if (low >= length) {
-            return BigInteger.ZERO;
-        }
-        return BigInteger.valueOf(words[first + low + 1])
-                .shiftLeft(LOW_BITS)
-                .add(BigInteger.valueOf(words[first + low]));
+        return low >= length ? BigInteger.ZERO : sumAt(words, first + low);
+    }
+
+    static BigInteger sumAt(long[] words, int low) {
+        return BigInteger.valueOf(words[low + 1]).shiftLeft(LOW_BITS).add(BigInteger.valueOf(words[low]));
     }
 
     @Override

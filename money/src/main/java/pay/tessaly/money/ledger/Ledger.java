@@ -433,6 +433,9 @@ public final class Ledger implements SagaStateMachine, Part {
             pending.write(out.number(journal.closedBeforeMs()));
             spoiledKeys.write(out);
         }
+        if (level.atLeast(FeatureLevel.V0_5)) {
+            journal.quarterHours().write(out);
+        }
     }
 
     @Override
@@ -447,6 +450,9 @@ public final class Ledger implements SagaStateMachine, Part {
             journal.closeBefore(in.number());
             pending.load(in);
             spoiledKeys.load(in);
+        }
+        if (level.atLeast(FeatureLevel.V0_5)) {
+            journal.quarterHours().load(in);
         }
     }
 }

@@ -5,6 +5,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.saga.Signature;
 
 /**
  * Names a {@link Part}. Its number starts the part's commands and queries, and its section of an image or a handover. The
@@ -24,7 +25,8 @@ public enum PartTag {
     SEARCH(102, FeatureLevel.V0_3),
     LATER_SEARCHES(103, FeatureLevel.V0_5),
     /** On a ledger shard the releases that lack their events, and on a checkout shard those events. */
-    RELEASES(104, FeatureLevel.V0_5);
+    RELEASES(104, FeatureLevel.V0_5),
+    AUDIT(110, FeatureLevel.V0_5);
 
     /** A tag takes one byte. */
     private static final @Nullable PartTag[] BY_NUMBER = new PartTag[Byte.MAX_VALUE + 1];
@@ -59,6 +61,7 @@ public enum PartTag {
 
     /** Says whose command or query this is, and leaves what that part reads. */
     public static PartTag take(Decoder message) {
+        Signature.take(message);
         return message.startsBelow(SPLITS.number) ? SAGAS : of(message.number());
     }
 

@@ -10,9 +10,12 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Requester;
+import pay.tessaly.money.saga.Signature;
 
 /**
  * All that a shard replicates: its feature level and its parts. It hands each committed command to the part whose tag it
@@ -43,12 +46,24 @@ public final class ShardState implements Encodable {
             effects.upgraded();
             return Reply.NONE;
         }
+        Requester signer = Signature.take(command);
         PartTag tag = PartTag.take(command);
         Part part = byTag.get(tag);
         if (part == null || !level.atLeast(tag.since())) {
             throw MalformedException.unknown("part of this shard", tag.number());
         }
-        return part.apply(command, nowMs, effects);
+        Reply reply = part.apply(command, nowMs, effects);
+        for (Act act = effects.nextAct(); act != null; act = effects.nextAct()) {
+            audit(act.requester().key().isEmpty() ? act.by(signer) : act, nowMs);
+        }
+        return reply;
+    }
+
+    /** What has no name was done by the cluster itself, as a run's payouts are. */
+    private void audit(Act act, long nowMs) {
+        if (level.atLeast(PartTag.AUDIT.since()) && !act.requester().key().isEmpty()) {
+            part(AuditLog.class).add(act, nowMs);
+        }
     }
 
     private void upgrade(FeatureLevel next) {

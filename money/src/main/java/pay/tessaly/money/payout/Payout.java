@@ -13,6 +13,7 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.GatewayCall;
@@ -205,6 +206,12 @@ public final class Payout extends OneStepSaga {
     }
 
     /** Unknown for a run's. */
+    @Override
+    public Act act() {
+        return new Act(
+                step.isUnused() ? "payout.refused" : "payout.created", "", seller, id, currency, amount, requester);
+    }
+
     public Requester requester() {
         return requester;
     }

@@ -6,6 +6,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.OperationRef;
@@ -17,6 +18,8 @@ import pay.tessaly.money.saga.Step;
 /** What reconciliation needs of a shard's own records, whichever kind of shard it is. */
 public sealed interface Books permits CheckoutBooks, PayoutBooks {
     SagaStateMachine shard();
+
+    Effects effects();
 
     /** That of the checkout or payout. A shard that lacks it can only go by the hash. */
     default GatewayNumber gatewayOf(OperationRef ref) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -19,6 +20,8 @@ import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Act;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
@@ -279,6 +282,21 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
             moveFromSuspense(found, 1, nowMs);
         }
         return Reply.of(found);
+    }
+
+    /** Runs an operator's command, and tells of it if it has closed the break. */
+    Reply audited(int number, Effects effects, Supplier<Reply> command) {
+        Break before = find(number);
+        Reply reply = command.get();
+        Break after = find(number);
+        if (before != null && before.isOpen() && after != null && !after.isOpen()) {
+            Difference settled = after.difference();
+            String currency = settled.either().currency();
+            effects.accepted(Act.of("break.resolved", after.id())
+                    .about(settled.checkout(), settled.seller())
+                    .worth(currency, Math.abs(settled.amounts().getOrDefault(currency, 0L))));
+        }
+        return reply;
     }
 
     private void moveToSuspense(Break booked, int sign, Sums cleared, long nowMs) {

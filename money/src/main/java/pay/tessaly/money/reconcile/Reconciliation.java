@@ -73,10 +73,12 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         return switch (command) {
             case ReconcileCommand.Advance advance -> advance(advance, nowMs);
             case ReconcileCommand.TakeBack(Movement fact, OperationRef parent) -> book(fact, parent, nowMs);
-            case ReconcileCommand.Resolve asked -> breaks.resolve(asked, nowMs);
+            case ReconcileCommand.Resolve asked ->
+                breaks.audited(asked.number(), books.effects(), () -> breaks.resolve(asked, nowMs));
             case ReconcileCommand.Reinstate record -> reinstate(record, nowMs);
             case ReconcileCommand.BookRow(Movement row, int gateway) -> book(row, gateway, nowMs);
-            case ReconcileCommand.ResolveUnknown asked -> resolveUnknown(asked, nowMs);
+            case ReconcileCommand.ResolveUnknown asked ->
+                breaks.audited(asked.number(), books.effects(), () -> resolveUnknown(asked, nowMs));
             case ReconcileCommand.FailedElsewhere(Movement failure) -> {
                 unknownFailures.bookedElsewhere(failure, nowMs);
                 yield Verdict.OK;

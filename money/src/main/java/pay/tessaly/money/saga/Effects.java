@@ -2,6 +2,7 @@ package pay.tessaly.money.saga;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a command's effects. Nothing acts on them until it is wholly applied, and then only a shard's leader. */
 public final class Effects {
@@ -11,6 +12,7 @@ public final class Effects {
     private static final Effect QUEUED = new Effect.EntriesQueued();
 
     private final ArrayDeque<Effect> collected = new ArrayDeque<>();
+    private final ArrayDeque<Act> acts = new ArrayDeque<>();
     private boolean wanted = true;
 
     /** A follower's are not, and so aren't kept. */
@@ -51,6 +53,17 @@ public final class Effects {
         if (collected.peekLast() != QUEUED) {
             add(QUEUED);
         }
+    }
+
+    /** A client's request has taken effect, and is no repeat. Every replica keeps these, for the shard's audit log. */
+    public void accepted(Act act) {
+        if (this != NONE) {
+            acts.add(act);
+        }
+    }
+
+    public @Nullable Act nextAct() {
+        return acts.poll();
     }
 
     public void upgraded() {

@@ -11,6 +11,9 @@ public abstract class OneStepSaga implements Saga {
         this.createdAtMs = createdAtMs;
     }
 
+    /** Its creation. */
+    public abstract Act act();
+
     public long createdAtMs() {
         return createdAtMs;
     }

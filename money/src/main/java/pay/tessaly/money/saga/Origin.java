@@ -15,7 +15,11 @@ public record Origin(GatewayNumber gateway, Requester requester) {
     public static final int LAST_TAG = ACTOR;
 
     public static Origin by(String key) {
-        return new Origin(GatewayNumber.BY_HASH, Requester.of(key, ""));
+        return by(Requester.of(key, ""));
+    }
+
+    public static Origin by(Requester requester) {
+        return new Origin(GatewayNumber.BY_HASH, requester);
     }
 
     public boolean isUnknown() {

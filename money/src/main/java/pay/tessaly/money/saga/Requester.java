@@ -1,5 +1,8 @@
 package pay.tessaly.money.saga;
 
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+
 /**
  * Who asked for something. It is no part of a request's meaning, so a repeat by someone else matches, and changes nothing.
  *
@@ -12,5 +15,13 @@ public record Requester(String key, String actor) {
 
     public static Requester of(String key, String actor) {
         return key.isEmpty() && actor.isEmpty() ? UNKNOWN : new Requester(key, actor);
+    }
+
+    public void write(Encoder out) {
+        out.text(key).text(actor);
+    }
+
+    public static Requester read(Decoder in) {
+        return of(in.text(), in.text());
     }
 }

@@ -205,6 +205,9 @@ public final class Sagas<S extends Saga> implements Encodable {
         Invariant.check(!isInMemory(saga.key()), "a key names one saga");
         store(saga, true);
         effects.changed(saga);
+        if (saga instanceof OneStepSaga transfer) {
+            effects.accepted(transfer.act());
+        }
     }
 
     private void store(S saga, boolean isNew) {

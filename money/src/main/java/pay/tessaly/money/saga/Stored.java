@@ -38,6 +38,9 @@ public final class Stored {
     public static final int SEARCH_PAGE = 62;
     public static final int SEARCH_RUN = 63;
     public static final int CHARGEBACK_ALLOCATION = 64;
+    public static final int ACT = 65;
+    public static final int QUARTER_HOUR = 66;
+    public static final int STANDING = 67;
     public static final int CHALLENGE_STEP = 70;
     public static final int LATER_SEARCH = 71;
 

@@ -10,6 +10,7 @@ import pay.tessaly.money.finance.Sweeps;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.PlacedEntry;
+import pay.tessaly.money.journal.QuarterHours;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.pending.Funds;
@@ -41,6 +42,9 @@ public sealed interface LedgerQuery extends Encodable {
     record PayoutsWith(String operation, int limit) implements LedgerQuery {}
 
     record TotalsAtEndOf(long day) implements LedgerQuery {}
+
+    /** Gives what {@link QuarterHours#between} does. Since V0_5. */
+    record Period(long fromMs, long toMs, long position) implements LedgerQuery {}
 
     /** Gives {@link Journal#closedBeforeMs}. */
     record ClosedBefore() implements LedgerQuery {}
@@ -83,6 +87,8 @@ public sealed interface LedgerQuery extends Encodable {
             case PayoutsWith(String operation, int limit) ->
                 ledger.payoutsWith(operation).page(Trail.NONE, limit, link -> payout(ledger, link.text()));
             case TotalsAtEndOf(long day) -> Reply.of(out -> Journal.writeTotals(journal.shardTotalsAtEndOf(day), out));
+            case Period(long fromMs, long toMs, long position) ->
+                Reply.of(journal.quarterHours().between(fromMs, toMs, position));
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
             case FundsOf(String checkout, String seller) -> {
                 Funds funds = ledger.pending().find(checkout, seller);
@@ -125,6 +131,8 @@ public sealed interface LedgerQuery extends Encodable {
             case PayoutsWith(String operation, int limit) ->
                 out.number(40).text(operation).number(limit);
             case TotalsAtEndOf(long day) -> out.number(5).number(day);
+            case Period(long fromMs, long toMs, long position) ->
+                out.number(60).number(fromMs).number(toMs).number(position);
             case ClosedBefore() -> out.number(10);
             case FundsOf(String checkout, String seller) ->
                 out.number(30).text(checkout).text(seller);
@@ -155,6 +163,7 @@ public sealed interface LedgerQuery extends Encodable {
             case 31 -> new PendingLegs(in.text(), Positions.read(in), in.count());
             case 32 -> new Accounts(in.text(), in.flag(), in.count(), in.count());
             case 33 -> new RunPreview(in.count(), Terms.read(in));
+            case 60 -> new Period(in.number(), in.number(), in.number());
             default -> throw MalformedException.unknown("ledger query", tag);
         };
     }

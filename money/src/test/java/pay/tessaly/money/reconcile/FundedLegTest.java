@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.FeatureLevel;
@@ -17,8 +18,10 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.checkout.RefundNote;
+import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
@@ -108,6 +111,24 @@ class FundedLegTest {
                 .isEqualTo(verdict);
         assertThat(shop.balances()).isEqualTo(before);
         assertThat(shop.history().end()).isEqualTo(end);
+    }
+
+    /** The lost cluster gave the first unit to the coupon, and all the rest in a refund that the gateway shows. */
+    @Test
+    void aLostRefundIsBookedAlthoughAnEarlierOneNowRoundsOtherwise() {
+        ReconciledShop shop = sold();
+        take(shop, "chargeback 5000");
+        shop.apply(new RestorationCommand.RefundToSources(new CheckoutCommand.AskRefund("c", "first", "a", 1)));
+        assertThat(shop.balances()).containsEntry("platform:funding:gift", -2999L);
+
+        shop.apply(RestorationCommand.BookRefund.ofRow(
+                        new OperationRef(Kind.REFUND, "c", "rest", 1),
+                        5000,
+                        ReconciledShop.idOf(Kind.CAPTURE, "a"),
+                        "op")
+                .withTerms("1000:800+1999+3000:1:key", FeatureLevel.LATEST));
+
+        assertThat(shop.balances()).isEqualTo(Map.of("gateway:clearing", 5000L, "platform:suspense", -5000L));
     }
 
     private static ReconciledShop sold() {

@@ -3,7 +3,9 @@ package pay.tessaly.simulation.carts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -26,6 +28,11 @@ public final class Carts implements Scenario {
     private final World world;
     private final Timeline time;
     private final List<Cart> carts = new ArrayList<>();
+
+    /** What the audit feed must have, by the kind of act, its checkout and its subject. */
+    private final Set<String> acts = new TreeSet<>();
+
+    private boolean wasRestored;
 
     public Carts(World world) {
         this.world = world;
@@ -51,6 +58,7 @@ public final class Carts implements Scenario {
 
     /** See {@link Cart#resend}. It lets time pass until all are answered. */
     public void resend(boolean allocations) {
+        wasRestored = true;
         carts.forEach(cart -> cart.resend(allocations));
         await();
     }
@@ -73,6 +81,7 @@ public final class Carts implements Scenario {
         awaitReconciliation();
         Map<String, Map<String, Long>> byLeg = new TreeMap<>();
         Map<String, Long> balances = new TreeMap<>();
+        Map<String, Long> byKind = new TreeMap<>();
         for (JsonNode entry : new JournalReader(world).readToEnd()) {
             Map<String, Long> ofLeg = byLeg.computeIfAbsent(
                     entry.path("checkout").asString("") + ' ' + Orders.nameOf(entry), _ -> new TreeMap<>());
@@ -83,6 +92,9 @@ public final class Carts implements Scenario {
                         Math.min(debit, credit) == 0 && debit + credit > 0,
                         "%s has a posting that isn't positive",
                         entry);
+                if (posting.path("account").asString().matches("gateway:clearing|platform:funding:.*")) {
+                    byKind.merge(entry.path("kind").asString(), debit - credit, Long::sum);
+                }
                 ofLeg.merge(posting.path("account").asString(), credit - debit, Long::sum);
                 balances.merge(posting.path("account").asString(), credit - debit, Long::sum);
             }
@@ -98,6 +110,8 @@ public final class Carts implements Scenario {
                 "%d should be in suspense, and all should sum to 0: %s",
                 unclaimed,
                 balances);
+        checkAuditFeed();
+        checkSummary(balances, byKind);
         balances.forEach((account, balance) -> {
             JsonNode read = world.client().get("/v1/accounts/" + account + "?currency=USD");
             Violation.unless(
@@ -120,6 +134,8 @@ public final class Carts implements Scenario {
                 .path("refunds")
                 .valueStream()
                 .toList();
+        refunds.forEach(
+                refund -> acts.add("refund " + cart.id + ' ' + refund.path("id").asString()));
         long card =
                 cart.order.path("legs").valueStream().mapToLong(Orders::cardOf).sum();
         Violation.unless(
@@ -131,6 +147,9 @@ public final class Carts implements Scenario {
                 checkout,
                 operations);
         for (Cart.Call call : cart.calls) {
+            if (call.target().endsWith("/allocation") && call.reply().isSuccess()) {
+                acts.add("chargeback " + cart.id + ' ' + call.reply().text("gateway_operation"));
+            }
             Violation.unless(
                     call.reply().status() != 422
                             || world.client().await("GET", call.target(), "").status() == 404,
@@ -151,6 +170,68 @@ public final class Carts implements Scenario {
                                 && call.reply().isSuccess())
                         .count());
         return unclaimed;
+    }
+
+    /** @param byKind what cards and sources have paid in, by the kind of entry */
+    private void checkSummary(Map<String, Long> balances, Map<String, Long> byKind) {
+        JsonNode summary = world.client()
+                .get("/v1/ledger-summary?from=1970-01-01&to=2200-01-01")
+                .at("/currencies/0");
+        long funding = balances.entrySet().stream()
+                .filter(each -> each.getKey().startsWith("platform:funding:"))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        long breaks = byKind.getOrDefault("break_surplus", 0L) + byKind.getOrDefault("break_shortfall", 0L);
+        Violation.unless(
+                summary.path("sales").asLong(0)
+                                == byKind.getOrDefault("sale", 0L) + byKind.getOrDefault("capture_failed", 0L)
+                        && -summary.path("refunds").asLong(0)
+                                == byKind.getOrDefault("refund_paid", 0L) + byKind.getOrDefault("refund_returned", 0L)
+                        && summary.path("funding").asLong(0) == -funding
+                        && summary.path("gateways")
+                                                .valueStream()
+                                                .mapToLong(
+                                                        each -> each.path("net").asLong())
+                                                .sum()
+                                        + breaks
+                                == -balances.getOrDefault("gateway:clearing", 0L),
+                "the summary is %s, but the journal has %s and %s",
+                summary,
+                balances,
+                byKind);
+    }
+
+    /** Small pages, so that the merge of the shards often stops in the middle of one's answer. */
+    private void checkAuditFeed() {
+        Set<String> listed = new TreeSet<>();
+        String latest = "";
+        JsonNode page = null;
+        while (page == null || page.path("more").asBoolean()) {
+            page = world.client()
+                    .get("/v1/audit?limit=17"
+                            + (page == null ? "" : "&after=" + page.path("next").asString()));
+            for (JsonNode event : page.path("events")) {
+                String kind = event.path("type").asString().replaceFirst("\\..*", "");
+                Violation.unless(
+                        latest.compareTo(event.path("timestamp").asString()) <= 0, "%s is out of order", event);
+                latest = event.path("timestamp").asString();
+                Violation.unless(
+                        !List.of("refund", "chargeback").contains(kind)
+                                || listed.add(kind
+                                        + ' '
+                                        + event.path("checkout").asString()
+                                        + ' '
+                                        + event.path("subject").asString()),
+                        "the audit feed repeats %s",
+                        event);
+            }
+        }
+        time.count("audited acts", listed.size());
+        Violation.unless(
+                wasRestored || listed.equals(acts),
+                "the audit feed lacks %s, and invents %s",
+                acts.stream().filter(act -> !listed.contains(act)).toList(),
+                listed.stream().filter(act -> !acts.contains(act)).toList());
     }
 
     /** Until the clearing account has all that the gateway did, the last fact included. */

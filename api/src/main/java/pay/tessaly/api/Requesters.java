@@ -1,0 +1,53 @@
+package pay.tessaly.api;
+
+import java.nio.charset.StandardCharsets;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.saga.Requester;
+import pay.tessaly.money.saga.Signature;
+import tools.jackson.core.JsonGenerator;
+
+/** Who asks: the request's key, and whom its holder says that it acts for. */
+public final class Requesters {
+    private static final String ACTOR = "tpay-actor";
+    private static final int MAX_ACTOR_CHARS = 255;
+
+    private Requesters() {}
+
+    /** It has no actor while a node of an earlier release may have to read it. */
+    public static Requester of(Exchange exchange) {
+        String header = exchange.request().headers().get(ACTOR);
+        return Requester.of(exchange.keyName(), header == null || !isKept(exchange) ? "" : actor(header.strip()));
+    }
+
+    /** For a command that has no place for who asked. */
+    public static Encodable sign(Exchange exchange, Encodable command) {
+        return isKept(exchange) ? Signature.sign(of(exchange), command) : command;
+    }
+
+    /** For the captures and releases of legs, which a shop's own system makes by the million. */
+    public static Encodable signIfActed(Exchange exchange, Encodable command) {
+        return exchange.request().headers().get(ACTOR) == null ? command : sign(exchange, command);
+    }
+
+    public static void write(Requester requester, JsonGenerator json) {
+        Json.optional(json, "key", requester.key());
+        Json.optional(json, "actor", requester.actor());
+    }
+
+    private static boolean isKept(Exchange exchange) {
+        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5);
+    }
+
+    /** A header has a character for each byte. Some clients send a name as UTF-8, and others as Latin-1. */
+    private static String actor(String header) {
+        String utf8 = new String(header.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
+        String actor = Valid.text("Tpay-Actor", utf8.indexOf('\uFFFD') < 0 ? utf8 : header, MAX_ACTOR_CHARS);
+        if (actor.chars().anyMatch(Character::isISOControl)) {
+            throw Problem.invalid("Tpay-Actor", "must have no control character");
+        }
+        Valid.requireNoCardNumber("Tpay-Actor", actor);
+        return actor;
+    }
+}

@@ -1,0 +1,147 @@
+package pay.tessaly.money.journal;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.TimeSeries;
+
+/**
+ * A shard's {@link Standing}s before the first entry of each quarter hour, since every time zone's days start on one. A period's
+ * figures are the difference of two. Entries from before V0_5 aren't counted, and are read when a period has any.
+ */
+public final class QuarterHours implements Encodable {
+    public static final long MS = 900_000;
+
+    /** For one answer, which is read on the shard's reactor in one go. */
+    private static final int MAX_RECORDS = 10_000;
+
+    private final ShardHistory history;
+    private final Journal journal;
+    private final TimeSeries starts;
+
+    /** Their totals stay empty, since the journal has those. */
+    private final Map<String, Standing> counted = new TreeMap<>();
+
+    private long lastUncountedMs;
+
+    QuarterHours(ShardHistory history, Journal journal) {
+        this.history = history;
+        this.journal = journal;
+        starts = new TimeSeries(history, Stored.QUARTER_HOUR, "!quarter:");
+    }
+
+    /** Before the journal has the entry. */
+    void count(Entry entry, long postedAtMs) {
+        if (starts.size() == 0 || postedAtMs / MS > starts.lastMs() / MS) {
+            lastUncountedMs = lastUncountedMs();
+            List<Long> positions = new ArrayList<>();
+            now().forEach((currency, standing) -> positions.add(
+                    history.append(Stored.STANDING, ShardHistory.NO_KEY, out -> standing.write(out.text(currency)))));
+            starts.append(postedAtMs, out -> out.list(positions, (position, to) -> to.number(position)));
+        }
+        Standing.in(counted, entry.currency()).count(entry);
+    }
+
+    private long lastUncountedMs() {
+        return starts.size() == 0 ? journal.lastPostedAtMs() : lastUncountedMs;
+    }
+
+    private Map<String, Standing> now() {
+        Map<String, Standing> all = withTotals(journal.shardTotals());
+        counted.forEach(
+                (currency, standing) -> Standing.in(all, currency).turnover().putAll(standing.turnover()));
+        return all;
+    }
+
+    private static Map<String, Standing> withTotals(Map<String, Totals> totals) {
+        Map<String, Standing> all = new TreeMap<>();
+        totals.forEach((currency, sums) -> Standing.in(all, currency).totals().add(sums));
+        return all;
+    }
+
+    /** A copy, for a quarter hour's start that is after every uncounted entry. */
+    private Map<String, Standing> at(long timeMs) {
+        Map<String, Standing> all = new TreeMap<>();
+        long number = starts.firstFrom(timeMs);
+        if (number == starts.size()) {
+            Encodable latest = out -> Standing.writeAll(now(), out);
+            Standing.addAll(new Decoder(latest.toBytes()), all);
+        } else {
+            starts.get(number)
+                    .record()
+                    .value()
+                    .list(Decoder::number)
+                    .forEach(position -> Standing.addOne(history.read(position).value(), all));
+        }
+        return all;
+    }
+
+    /**
+     * Gives standings at the period's start, then at its end, and then the position to ask from next, or 0 after the last answer.
+     * The answers are to be added up.
+     *
+     * @param position 0 at first
+     */
+    public Encodable between(long fromMs, long toMs, long position) {
+        boolean isEndCounted = toMs > lastUncountedMs();
+        if (fromMs > lastUncountedMs() || lastUncountedMs() == 0) {
+            return answer(at(fromMs), at(toMs), 0);
+        }
+        Map<String, Totals> dayBefore = position == 0 ? journal.shardTotalsAtEndOf(Days.of(fromMs) - 1) : Map.of();
+        Map<String, Standing> opening = withTotals(dayBefore);
+        Map<String, Standing> closing = position == 0 && isEndCounted ? at(toMs) : withTotals(dayBefore);
+        var entries = new EntryScan(history);
+        long[] next = {0};
+        int[] left = {MAX_RECORDS};
+        history.scan(position == 0 ? journal.startOfDay(Days.of(fromMs)) : position, item -> {
+            if (left[0]-- == 0) {
+                next[0] = item.position();
+                return false;
+            }
+            if (!EntryRecord.isEntry(item)) {
+                return item.kind() != Stored.QUARTER_HOUR;
+            }
+            PostedEntry posted = entries.read(item);
+            if (posted.postedAtMs() >= toMs) {
+                return false;
+            }
+            Entry entry = posted.entry();
+            if (posted.postedAtMs() < fromMs) {
+                Standing.in(opening, entry.currency()).totals().post(entry);
+            } else {
+                Standing.in(closing, entry.currency()).count(entry);
+            }
+            if (!isEndCounted) {
+                Standing.in(closing, entry.currency()).totals().post(entry);
+            }
+            return true;
+        });
+        return answer(opening, closing, next[0]);
+    }
+
+    private static Encodable answer(Map<String, Standing> opening, Map<String, Standing> closing, long next) {
+        return out -> {
+            Standing.writeAll(opening, out);
+            Standing.writeAll(closing, out);
+            out.number(next);
+        };
+    }
+
+    @Override
+    public void write(Encoder out) {
+        starts.write(out.number(lastUncountedMs));
+        Standing.writeAll(counted, out);
+    }
+
+    public void load(Decoder in) {
+        lastUncountedMs = in.number();
+        starts.load(in);
+        Standing.addAll(in, counted);
+    }
+}

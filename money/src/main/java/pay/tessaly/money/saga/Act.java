@@ -1,0 +1,45 @@
+package pay.tessaly.money.saga;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * Something that a client did, as an auditor sees it. Texts that don't apply are empty.
+ *
+ * @param type such as {@code refund.created}
+ * @param requester if it is unknown, the command's {@link Signature} may name one
+ */
+public record Act(
+        String type, String checkout, String seller, String id, String currency, long amount, Requester requester)
+        implements Encodable {
+    public static Act of(String type, String id) {
+        return new Act(type, "", "", id, "", 0, Requester.UNKNOWN);
+    }
+
+    public Act about(String ofCheckout, String ofSeller) {
+        return new Act(type, ofCheckout, ofSeller, id, currency, amount, requester);
+    }
+
+    public Act worth(String inCurrency, long minorUnits) {
+        return new Act(type, checkout, seller, id, inCurrency, minorUnits, requester);
+    }
+
+    public Act by(Requester whoAsked) {
+        return new Act(type, checkout, seller, id, currency, amount, whoAsked);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        requester.write(out.text(type)
+                .text(checkout)
+                .text(seller)
+                .text(id)
+                .text(currency)
+                .number(amount));
+    }
+
+    public static Act read(Decoder in) {
+        return new Act(in.text(), in.text(), in.text(), in.text(), in.text(), in.number(), Requester.read(in));
+    }
+}
