@@ -7,3 +7,7 @@ plant dead-relay-kept dead-relay route/RelayMonitor 'return nowMs - answeredPing
 plant slow-relay-kept slow-relay route/RelayMonitor 'SLOW_MARGIN_MS = 30' 'SLOW_MARGIN_MS = 30_000'
 plant no-detour cut-relay route/Relay 'detour == null' true
 plant relay-poses-as-sender dead-relay route/Relay 'owner.recipient.accept(sender, carried);' 'owner.recipient.accept(from, carried);'
+
+# A busy reactor's ticks.
+plant no-ticks packets-3 route/Tick '!ticking && isBusy(1)' false
+plant clients-held-after-last-tick tick-faults route/Tick 'serveHttp(goesOn)' 'serveHttp(true)'

@@ -72,6 +72,11 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        ReactorIo.ofPeer(context.channel());
+    }
+
+    @Override
     public void channelActive(ChannelHandlerContext context) {
         send(
                 context,

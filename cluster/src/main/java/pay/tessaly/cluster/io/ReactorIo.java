@@ -40,7 +40,7 @@ public final class ReactorIo implements IoHandler {
         return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("reactor"), ReactorIo::new);
     }
 
-    /** From its next registration with a loop, the channel is never held. */
+    /** The channel, which must not have started to read, will never be held. */
     static <T extends Channel> T ofPeer(T channel) {
         OF_PEERS.add(channel.unsafe());
         return channel;
@@ -67,8 +67,7 @@ public final class ReactorIo implements IoHandler {
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-        IoRegistration inAll = all.register(handle);
-        return OF_PEERS.contains(handle) ? new InBoth(inAll, peers.register(handle)) : inAll;
+        return new Registration(handle);
     }
 
     /** Only the set that is waited on makes a system call. */
@@ -94,7 +93,17 @@ public final class ReactorIo implements IoHandler {
         peers.destroy();
     }
 
-    private record InBoth(IoRegistration inAll, IoRegistration inPeers) implements IoRegistration {
+    private final class Registration implements IoRegistration {
+        private final IoHandle handle;
+        private final IoRegistration inAll;
+        private final IoRegistration inPeers;
+
+        Registration(IoHandle handle) throws Exception {
+            this.handle = handle;
+            inAll = all.register(handle);
+            inPeers = peers.register(handle);
+        }
+
         @Override
         @SuppressWarnings("TypeParameterUnusedInFormals")
         public <T> T attachment() {
@@ -103,7 +112,10 @@ public final class ReactorIo implements IoHandler {
 
         @Override
         public long submit(IoOps ops) {
-            inPeers.submit(ops);
+            // A socket enters a set only when it first asks for events there.
+            if (OF_PEERS.contains(handle)) {
+                inPeers.submit(ops);
+            }
             return inAll.submit(ops);
         }
 

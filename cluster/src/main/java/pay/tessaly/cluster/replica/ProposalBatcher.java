@@ -21,6 +21,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Oversized;
 import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.route.Tick;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -66,6 +67,7 @@ final class ProposalBatcher implements Leader {
 
     private final int shard;
     private final Loop loop;
+    private final Tick reactorTick;
     private final Bulkhead bulkhead;
     private final RoundPacer pacer;
     private final Consensus consensus;
@@ -120,6 +122,7 @@ final class ProposalBatcher implements Leader {
         machine = stateMachine;
         this.shard = shard;
         loop = reactor.loop();
+        reactorTick = reactor.messageBatcher().tick();
         bulkhead = reactor.bulkhead();
         startedMs = loop.nowMs();
         earlierLeaseEndMs = consensus.earlierLeaseLeftMs() + loop.nowMs();
@@ -241,7 +244,7 @@ final class ProposalBatcher implements Leader {
     private void sendSoon() {
         if (!sendDue && (inFlight() == 0 || (pacer.overlaps() && !timerSet))) {
             sendDue = true;
-            loop.execute(this::send);
+            reactorTick.withRounds(this::send);
         }
     }
 

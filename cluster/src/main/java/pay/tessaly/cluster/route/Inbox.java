@@ -10,7 +10,7 @@ import pay.tessaly.cluster.placement.Shard;
 /**
  * The order in which one reactor takes its messages. Those that keep the cluster together are delivered at once. Requests
  * get the reactor a slice at a time, and between slices it sees to its sockets and timers. So no backlog of requests
- * delays a heartbeat or a vote, and an overloaded shard keeps its leader.
+ * delays a heartbeat or a vote, and an overloaded shard keeps its leader. Requests and answers wait for the {@link Tick}.
  */
 public final class Inbox {
     private static final long SLICE_MS = 5;
@@ -39,7 +39,7 @@ public final class Inbox {
     private final BiConsumer<String, Message> recipient;
     private final ArrayDeque<Packet> backlog = new ArrayDeque<>();
     private long spentMs;
-    private boolean yielding;
+    private boolean isServingDue;
 
     public Inbox(Loop loop, Router router, BiConsumer<String, Message> recipient) {
         this.loop = loop;
@@ -50,17 +50,33 @@ public final class Inbox {
     /** Takes the messages of one packet, on the reactor. */
     public void accept(String from, List<Message> messages) {
         boolean hasRequests = false;
+        boolean hasAnswers = false;
+        boolean isTicking = router.tick().isTicking();
         for (Message message : messages) {
             if (isRequest(message)) {
                 hasRequests = true;
+            } else if (isTicking && message.type() == Message.Type.ANSWER) {
+                hasAnswers = true;
             } else {
                 deliver(from, message, false);
             }
         }
+        if (hasAnswers) {
+            router.tick().atNext(() -> deliverAnswers(from, messages));
+        }
         if (hasRequests) {
             backlog.add(new Packet(from, messages, loop.nowMs()));
-            if (!yielding) {
-                serve();
+            if (!isServingDue) {
+                isServingDue = true;
+                if (Tick.B) serve(); else router.tick().atNext(this::serve);
+            }
+        }
+    }
+
+    private void deliverAnswers(String from, List<Message> messages) {
+        for (Message message : messages) {
+            if (message.type() == Message.Type.ANSWER) {
+                deliver(from, message, false);
             }
         }
     }
@@ -72,6 +88,7 @@ public final class Inbox {
     }
 
     private void serve() {
+        isServingDue = false;
         long nowMs = loop.nowMs();
         while (!backlog.isEmpty() && spentMs < SLICE_MS) {
             serveSome(backlog.element(), nowMs);
@@ -80,10 +97,9 @@ public final class Inbox {
             spentMs += nowMs - beforeMs;
         }
         if (!backlog.isEmpty()) {
-            yielding = true;
+            isServingDue = true;
             // A timer, since a loop runs the tasks that it gives itself before it looks at its sockets again.
             loop.schedule(0, () -> {
-                yielding = false;
                 spentMs = 0;
                 serve();
             });

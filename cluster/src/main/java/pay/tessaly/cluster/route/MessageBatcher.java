@@ -9,8 +9,8 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
 
 /**
- * Gathers the messages that one reactor sends in one turn of its loop, into one packet for each node. A busy reactor of
- * a large cluster gathers them for a {@link Pace}'s interval, so that its shards' rounds share their packets.
+ * Gathers the messages that one reactor sends in one turn of its loop, into one packet for each node. In a large cluster it
+ * gathers them for longer, at one {@link Pace} for Raft's and another for the rest.
  */
 public final class MessageBatcher {
     private static final int FULL_PACKET_BYTES = 1 << 20;
@@ -24,60 +24,81 @@ public final class MessageBatcher {
     private final Loop loop;
     private final View view;
     private final BiConsumer<String, byte[]> network;
-    private final Map<String, Encoder> packets = new LinkedHashMap<>();
     private final ArrayDeque<Encoder> spare = new ArrayDeque<>();
+    private final Tick tick;
+    private final Packets ofRaft;
+    private final Packets ofCalls;
     private final RateMeter messages;
-    private long flushedMs;
 
     public MessageBatcher(Loop loop, View view, BiConsumer<String, byte[]> network) {
         this.loop = loop;
         this.view = view;
         this.network = network;
-        flushedMs = loop.nowMs();
-        messages = new RateMeter(flushedMs);
+        tick = new Tick(loop, view);
+        ofRaft = new Packets(Pace.RAFT_MS);
+        ofCalls = new Packets(Pace.CALLS_MS);
+        messages = new RateMeter(loop.nowMs());
+    }
+
+    public Tick tick() {
+        return tick;
     }
 
     public void send(String address, Message.Type type, int target, Encodable body) {
-        Encoder packet = packets.get(address);
-        if (packet == null) {
-            if (packets.isEmpty()) {
-                flushSoon();
-            }
-            packet = (spare.isEmpty() ? new Encoder() : spare.pop()).number(view.clusterId());
-            packets.put(address, packet);
-        }
-        Message.write(packet, type, target, body);
         messages.count();
-        if (packet.size() >= FULL_PACKET_BYTES) {
-            packets.remove(address);
-            network.accept(address, packet.toBytes());
+        // Without a pace, all messages share their packets.
+        (type == Message.Type.PEER || !Pace.appliesTo(view) ? ofRaft : ofCalls).add(address, type, target, body);
+        if (type != Message.Type.PEER && type != Message.Type.RELAY) {
+            tick.countMessage();
         }
     }
 
-    private void flushSoon() {
-        long intervalMs = Pace.intervalMs(view);
-        long waitMs = 0;
-        if (intervalMs > 0) {
-            long nowMs = loop.nowMs();
-            waitMs = messages.perS(nowMs) < BUSY_MESSAGES_PER_S
-                    ? 0
-                    : Math.clamp(flushedMs + intervalMs - nowMs, 0, intervalMs);
-            flushedMs = nowMs + waitMs;
-        }
-        if (waitMs > 0) {
-            loop.schedule(waitMs, this::flush);
-        } else {
-            loop.execute(this::flush);
-        }
-    }
+    private final class Packets {
+        private final long paceMs;
+        private final Map<String, Encoder> byAddress = new LinkedHashMap<>();
+        private long flushedMs = loop.nowMs();
 
-    private void flush() {
-        packets.forEach((address, packet) -> {
-            network.accept(address, packet.toBytes());
-            if (packet.array().length <= MAX_SPARE_BYTES) {
-                spare.push(packet.clear());
+        Packets(long paceMs) {
+            this.paceMs = paceMs;
+        }
+
+        void add(String address, Message.Type type, int target, Encodable body) {
+            Encoder packet = byAddress.get(address);
+            if (packet == null) {
+                if (byAddress.isEmpty()) {
+                    flushSoon();
+                }
+                packet = (spare.isEmpty() ? new Encoder() : spare.pop()).number(view.clusterId());
+                byAddress.put(address, packet);
             }
-        });
-        packets.clear();
+            Message.write(packet, type, target, body);
+            if (packet.size() >= FULL_PACKET_BYTES) {
+                byAddress.remove(address);
+                network.accept(address, packet.toBytes());
+            }
+        }
+
+        private void flushSoon() {
+            long nowMs = loop.nowMs();
+            // Ticks have gathered the messages already.
+            boolean isPaced = Pace.appliesTo(view) && messages.perS(nowMs) >= BUSY_MESSAGES_PER_S && !tick.isTicking();
+            long waitMs = isPaced ? Math.clamp(flushedMs + paceMs - nowMs, 0, paceMs) : 0;
+            flushedMs = nowMs + waitMs;
+            if (waitMs > 0) {
+                loop.schedule(waitMs, this::flush);
+            } else {
+                loop.execute(this::flush);
+            }
+        }
+
+        private void flush() {
+            byAddress.forEach((address, packet) -> {
+                network.accept(address, packet.toBytes());
+                if (packet.array().length <= MAX_SPARE_BYTES) {
+                    spare.push(packet.clear());
+                }
+            });
+            byAddress.clear();
+        }
     }
 }

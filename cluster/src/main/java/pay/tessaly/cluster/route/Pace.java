@@ -1,18 +1,21 @@
 package pay.tessaly.cluster.route;
 
-/** How long a busy reactor gathers messages before it sends them. The more nodes, the less it has for each. */
+/**
+ * How long a reactor of a large cluster gathers messages before it sends them, since it has little for each peer. A checkout
+ * waits for some twenty hops, so the times don't grow with the cluster.
+ */
 final class Pace {
+    /** Raft's messages go to the same few peers, so a short wait gathers many. */
+    static final long RAFT_MS = 1;
+
+    static final long CALLS_MS = 3;
+
     /** In a smaller cluster, a busy node fills its packets without waiting. */
     private static final int MIN_NODES = 16;
 
-    private static final int NODES_PER_MS = 24;
-    private static final long MAX_MS = 10;
-
     private Pace() {}
 
-    /** It is 0 in a small cluster. */
-    static long intervalMs(View view) {
-        int nodes = view.hasPlacement() ? view.placement().members().size() : 0;
-        return nodes < MIN_NODES ? 0 : Math.min(MAX_MS, 1 + Math.ceilDiv(nodes, NODES_PER_MS));
+    static boolean appliesTo(View view) {
+        return view.hasPlacement() && view.placement().members().size() >= MIN_NODES;
     }
 }

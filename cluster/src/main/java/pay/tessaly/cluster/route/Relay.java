@@ -71,13 +71,12 @@ public final class Relay {
 
     /** Counts a new call, and says whether it should be relayed. */
     boolean takesCall(String address) {
-        long intervalMs = Pace.intervalMs(view);
-        if (intervalMs == 0 || address.equals(owner.address)) {
+        if (!Pace.appliesTo(view) || address.equals(owner.address)) {
             return false;
         }
         calls.count();
         double perS = calls.perS(loop.nowMs());
-        double leastPerS = 1000.0 / intervalMs;
+        double leastPerS = 1000.0 / Pace.CALLS_MS;
         double mostPerS = Math.min(
                 MAX_CALLS_PER_S,
                 leastPerS * DENSE_CALLS * view.placement().members().size());

@@ -75,6 +75,10 @@ public final class Router {
         return bulkhead;
     }
 
+    Tick tick() {
+        return messageBatcher.tick();
+    }
+
     /** Commits a command. The answer holds what applying it gave. */
     public void write(int shard, Encodable command, Consumer<Answer> reply) {
         admit(start(Message.Type.WRITE, shard, command, 0, reply));

@@ -94,7 +94,6 @@ final class Wal {
         add(run, record, followsSync);
         end = run.position + run.bytes.size();
         lastRecordEnd = end;
-        writeSoon();
         return end;
     }
 
@@ -108,7 +107,8 @@ final class Wal {
         writeSoon();
     }
 
-    private void writeSoon() {
+    /** Nothing that was appended need be written before this is called. */
+    synchronized void writeSoon() {
         if (!writing && pauses == 0 && !unwritten.isEmpty()) {
             writing = true;
             writer.execute(this::write);

@@ -15,6 +15,7 @@ public final class VirtualLoop implements Loop {
     private long nowMs;
     private long wallErrorMs;
     private long scheduled;
+    private boolean holdsHttp;
 
     public void runAll() {
         runBefore(Long.MAX_VALUE);
@@ -47,6 +48,15 @@ public final class VirtualLoop implements Loop {
     @Override
     public long wallMs() {
         return nowMs + wallErrorMs;
+    }
+
+    @Override
+    public void serveHttp(boolean thenHold) {
+        holdsHttp = thenHold;
+    }
+
+    public boolean holdsHttp() {
+        return holdsHttp;
     }
 
     public void setWallErrorMs(long errorMs) {

@@ -14,7 +14,7 @@ public final class ShardKinds {
     public static final List<String> ALL = List.of(CHECKOUT, LEDGER);
 
     /** Ledger shards stay few, so that outbox batches stay full and platform balances cheap to read. */
-    private static final int MAX_LEDGER_SHARDS = 48;
+    private static final int MAX_LEDGER_SHARDS = 12;
 
     private static final int MAX_CHECKOUT_SHARDS = 2048;
 

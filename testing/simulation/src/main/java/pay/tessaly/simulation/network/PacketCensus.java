@@ -21,10 +21,10 @@ import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
-/** Plays a sale with the same rate for each node, and counts the packets between nodes that a checkout costs. */
+/** Plays a sale on a near network, and measures the packets between nodes and the wait that a checkout costs. */
 public final class PacketCensus implements Scenario {
-    private static final int CHECKOUTS_A_NODE_PER_S = 125;
-    private static final int MAX_PACKETS_A_CHECKOUT = 16;
+    private static final long MAX_ADDED_P99_MS = 40;
+    private static final long SYNC_US = 500;
     private static final long WARM_MS = 1500;
     private static final long MEASURED_MS = 1000;
     private static final List<Integer> CART_SIZES = List.of(1, 2, 2, 3, 3, 4, 4, 5, 6, 10);
@@ -45,17 +45,19 @@ public final class PacketCensus implements Scenario {
         return new Shape(nodes, 0, 1, 0, 0, 16 << 20, 86_400_000, 0);
     }
 
-    public PacketCensus(World world) {
+    public PacketCensus(World world, int checkoutsANodePerS, int maxPacketsACheckout) {
         this.world = world;
         time = world.time();
         ledgers = world.placement().orElseThrow().shards(ShardKinds.LEDGER).stream()
                 .map(Shard::id)
                 .collect(Collectors.toSet());
+        world.wires().keepOrder();
+        world.machines().forEach(machine -> machine.disk().setSyncUs(SYNC_US));
         // A hand-over costs the gateway calls that are under way a retry.
         time.passUntil(this::areLeadersInPlace, 30_000);
         time.passMs(1000);
         world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 100, \"p99\": 100}}"));
-        world.machines().forEach(_ -> time.repeat(1000 / CHECKOUTS_A_NODE_PER_S, () -> selling, this::checkOut));
+        world.machines().forEach(_ -> time.repeat(1000 / checkoutsANodePerS, () -> selling, this::checkOut));
         time.passMs(WARM_MS);
 
         int before = checkouts;
@@ -67,7 +69,7 @@ public final class PacketCensus implements Scenario {
         selling = false;
         int sold = checkouts - before;
         time.passMs(1000);
-        report(sold);
+        report(sold, maxPacketsACheckout);
     }
 
     private boolean areLeadersInPlace() {
@@ -83,7 +85,7 @@ public final class PacketCensus implements Scenario {
                 .collect(Collectors.joining(","));
         String order =
                 "{\"shopper\": \"u\", \"currency\": \"USD\", \"payment_method\": \"tok\", \"legs\": [" + legs + "]}";
-        boolean timed = counting && time.chance(0.05);
+        boolean timed = counting && time.chance(0.2);
         world.client().call("PUT", timed ? path + "?wait=5" : path, order, reply -> {
             Violation.unless(reply.isSuccess(), "a checkout wasn't accepted: %s", reply);
             if (timed) {
@@ -117,7 +119,7 @@ public final class PacketCensus implements Scenario {
         return packet;
     }
 
-    private void report(int sold) {
+    private void report(int sold, int maxPacketsACheckout) {
         long packets = handled.values().stream().mapToLong(Long::longValue).sum() / 2;
         counts.put("packets", packets);
         counts.forEach((what, count) -> time.count(what + " for 100 checkouts", 100 * count / sold));
@@ -133,8 +135,11 @@ public final class PacketCensus implements Scenario {
                         / Math.min(ledgers.size(), world.machines().size()));
         Collections.sort(completionsMs);
         time.count("ms added to the gateway's, at the median", completionsMs.get(completionsMs.size() / 2));
+        long p99Ms = completionsMs.get(completionsMs.size() * 99 / 100);
+        time.count("ms added to the gateway's, at p99", p99Ms);
         time.count("ms added to the gateway's, at most", completionsMs.getLast());
+        Violation.unless(p99Ms <= MAX_ADDED_P99_MS, "checkouts added %s ms at p99", p99Ms);
         Violation.unless(
-                packets <= (long) MAX_PACKETS_A_CHECKOUT * sold, "%s checkouts cost %s packets", sold, packets);
+                packets <= (long) maxPacketsACheckout * sold, "%s checkouts cost %s packets", sold, packets);
     }
 }

@@ -10,30 +10,43 @@ import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.World;
 
-/** Packets in a large cluster: how many a checkout costs, and relays under faults. */
+/** Packets between nodes: how many a checkout costs, and relays and ticks under faults. */
 public final class NetworkSuites {
+    private static final int CROWDS_FOR_TICKS = 6;
+
     private NetworkSuites() {}
 
     public static Stream<Listed> all() {
         return Stream.of(
-                census(24, 1),
-                census(48, 0),
-                census(201, 0),
+                census(3, 1000, 4, 1),
+ census(24, 125, 22, 1),
+                census(48, 125, 22, 0),
+                census(201, 125, 22, 0),
+                census(1000, 25, 60, 0),
                 failing("dead-relay", FailingRelay.Failure.DEAD),
                 failing("slow-relay", FailingRelay.Failure.SLOW),
                 failing("cut-relay", FailingRelay.Failure.CUT_OFF_FROM_ONE),
-                new Listed(new Suite("relay-faults", Readers::shape, NetworkSuites::underFaults), 1));
+                new Listed(new Suite("relay-faults", Readers::shape, NetworkSuites::underFaults), 1),
+ new Listed(new Suite("tick-faults", time -> Readers.shape(time).withNodes(3, 0), NetworkSuites::tickingUnderFaults), 3));
     }
 
-    private static Listed census(int nodes, int quickSeeds) {
+    private static Listed census(int nodes, int checkoutsANodePerS, int maxPacketsACheckout, int quickSeeds) {
         return new Listed(
                 new Suite(
-                        "packets-" + nodes, _ -> PacketCensus.shape(nodes), world -> List.of(new PacketCensus(world))),
+                        "packets-" + nodes, _ -> PacketCensus.shape(nodes), world -> List.of(new PacketCensus(world, checkoutsANodePerS, maxPacketsACheckout))),
                 quickSeeds);
     }
 
     private static Listed failing(String name, FailingRelay.Failure failure) {
         return new Listed(new Suite(name, Readers::shape, world -> List.of(new FailingRelay(world, failure))), 1);
+    }
+
+    /** Ticks end on a node that is cut off, and on all once the faults and the readers have. */
+    private static List<Scenario> tickingUnderFaults(World world) {
+        for (int crowd = 1; crowd < CROWDS_FOR_TICKS; crowd++) {
+            Readers.start(world, world::isFaulty, _ -> {});
+        }
+        return underFaults(world);
     }
 
     private static List<Scenario> underFaults(World world) {
