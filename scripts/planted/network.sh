@@ -9,5 +9,6 @@ plant no-detour cut-relay route/Relay 'detour == null' true
 plant relay-poses-as-sender dead-relay route/Relay 'owner.recipient.accept(sender, carried);' 'owner.recipient.accept(from, carried);'
 
 # A busy reactor's ticks.
-plant no-ticks packets-3 route/Tick '!ticking && isBusy(1)' false
-plant clients-held-after-last-tick tick-faults route/Tick 'serveHttp(goesOn)' 'serveHttp(true)'
+plant no-ticks packets-3 route/Tick 'gathering = gathers;' ''
+plant clients-held-after-last-tick tick-faults route/Tick 'serveHttp(gathers)' 'serveHttp(true)'
+plant rounds-left-at-last-tick tick-faults route/Tick 'runAll(rounds);' 'if (goesOn) runAll(rounds);'

@@ -59,7 +59,8 @@ final class StageProfiler implements Instrument {
         tell(cluster, agent, "stop,collapsed,file=" + cluster.folder().resolve("%p.stacks"));
         List<String> all = new ArrayList<>();
         for (LocalNode node : cluster.nodes()) {
-            Files.readAllLines(cluster.folder().resolve(pid(node) + ".stacks")).forEach(stack -> all.add(node.process().name() + ';' + stack));
+            Files.readAllLines(cluster.folder().resolve(pid(node) + ".stacks"))
+                    .forEach(stack -> all.add(node.process().name() + ';' + stack));
         }
         return all;
     }

@@ -240,7 +240,7 @@ final class ProposalBatcher implements Leader {
         sendSoon();
     }
 
-    /** Waits for the end of the loop's turn, so that all that the turn brings goes together. */
+    /** Waits for the reactor's tick, or else for the end of the loop's turn, so that all that comes until then goes together. */
     private void sendSoon() {
         if (!sendDue && (inFlight() == 0 || (pacer.overlaps() && !timerSet))) {
             sendDue = true;

@@ -10,7 +10,7 @@ import pay.tessaly.cluster.placement.Shard;
 /**
  * The order in which one reactor takes its messages. Those that keep the cluster together are delivered at once. Requests
  * get the reactor a slice at a time, and between slices it sees to its sockets and timers. So no backlog of requests
- * delays a heartbeat or a vote, and an overloaded shard keeps its leader. Requests and answers wait for the {@link Tick}.
+ * delays a heartbeat or a vote, and an overloaded shard keeps its leader. Answers wait for the {@link Tick}.
  */
 public final class Inbox {
     private static final long SLICE_MS = 5;
@@ -39,7 +39,7 @@ public final class Inbox {
     private final BiConsumer<String, Message> recipient;
     private final ArrayDeque<Packet> backlog = new ArrayDeque<>();
     private long spentMs;
-    private boolean isServingDue;
+    private boolean yielding;
 
     public Inbox(Loop loop, Router router, BiConsumer<String, Message> recipient) {
         this.loop = loop;
@@ -51,24 +51,22 @@ public final class Inbox {
     public void accept(String from, List<Message> messages) {
         boolean hasRequests = false;
         boolean hasAnswers = false;
-        boolean isTicking = router.tick().isTicking();
         for (Message message : messages) {
             if (isRequest(message)) {
                 hasRequests = true;
-            } else if (isTicking && message.type() == Message.Type.ANSWER) {
+            } else if (message.type() == Message.Type.ANSWER && router.tick().isGathering()) {
                 hasAnswers = true;
             } else {
                 deliver(from, message, false);
             }
         }
         if (hasAnswers) {
-            router.tick().atNext(() -> deliverAnswers(from, messages));
+            router.tick().withAnswers(() -> deliverAnswers(from, messages));
         }
         if (hasRequests) {
             backlog.add(new Packet(from, messages, loop.nowMs()));
-            if (!isServingDue) {
-                isServingDue = true;
-                if (Tick.B) serve(); else router.tick().atNext(this::serve);
+            if (!yielding) {
+                serve();
             }
         }
     }
@@ -88,7 +86,6 @@ public final class Inbox {
     }
 
     private void serve() {
-        isServingDue = false;
         long nowMs = loop.nowMs();
         while (!backlog.isEmpty() && spentMs < SLICE_MS) {
             serveSome(backlog.element(), nowMs);
@@ -97,9 +94,10 @@ public final class Inbox {
             spentMs += nowMs - beforeMs;
         }
         if (!backlog.isEmpty()) {
-            isServingDue = true;
+            yielding = true;
             // A timer, since a loop runs the tasks that it gives itself before it looks at its sockets again.
             loop.schedule(0, () -> {
+                yielding = false;
                 spentMs = 0;
                 serve();
             });

@@ -34,7 +34,7 @@ public final class MessageBatcher {
         this.loop = loop;
         this.view = view;
         this.network = network;
-        tick = new Tick(loop, view);
+        tick = new Tick(loop);
         ofRaft = new Packets(Pace.RAFT_MS);
         ofCalls = new Packets(Pace.CALLS_MS);
         messages = new RateMeter(loop.nowMs());
@@ -81,7 +81,8 @@ public final class MessageBatcher {
         private void flushSoon() {
             long nowMs = loop.nowMs();
             // Ticks have gathered the messages already.
-            boolean isPaced = Pace.appliesTo(view) && messages.perS(nowMs) >= BUSY_MESSAGES_PER_S && !tick.isTicking();
+            boolean isPaced =
+                    Pace.appliesTo(view) && messages.perS(nowMs) >= BUSY_MESSAGES_PER_S && !tick.isGathering();
             long waitMs = isPaced ? Math.clamp(flushedMs + paceMs - nowMs, 0, paceMs) : 0;
             flushedMs = nowMs + waitMs;
             if (waitMs > 0) {

@@ -4,106 +4,97 @@ import java.util.ArrayDeque;
 import pay.tessaly.cluster.host.Loop;
 
 /**
- * The beat of a busy reactor. It takes in new work only once a tick: calls to its shards, the answers to its own calls, and
- * all that clients and the gateway have sent. What follows from that leaves at the end of the same turn. So each socket is
- * read and written once, and all its leaders' rounds start together and share their packets and their sync.
+ * The beat of a busy reactor. Once a tick it reads its clients and the gateway, takes the shards' answers, and then starts
+ * the rounds of all its leaders. So each socket is read and written once, and the rounds share their packets and their sync.
  *
- * <p>Only input waits, and never Raft's. A round that has started runs at full speed, and a gateway call leaves as soon
- * after the check of its lease as it does without ticks. A quiet reactor has none.
+ * <p>Raft's messages never wait, nor does anything that has been sent. So a round that has started runs at full speed, and a
+ * gateway call leaves as soon after the check of its lease as it does without ticks.
  *
- * <p>Ticks fall on the cluster's time of day, so all reactors of all nodes have them together. Only speed depends on that.
+ * <p>Nothing waits on a quiet reactor, nor on one that has fallen a tick behind, where work gathers by itself. Ticks fall on
+ * the cluster's time of day, so all nodes have them together. Only speed depends on that.
  */
 public final class Tick {
-    static final long PERIOD_MS = Long.getLong("tickMs", 4);
+    static final long PERIOD_MS = 4;
 
     /** Calls and answers. Below this, a tick would seldom gather two checkouts. */
-    private static final double BUSY_MESSAGES_PER_S = Long.getLong("busy", 5000);
-
-    static final long STRETCH = Long.getLong("stretch", 0);
+    private static final double BUSY_MESSAGES_PER_S = 5000;
 
     /** Ticks make for fewer messages, which mustn't end them. */
     private static final double HYSTERESIS = 2;
 
     private final Loop loop;
-    private final View view;
     private final RateMeter messages;
-    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> rounds = new ArrayDeque<>();
     private boolean ticking;
+    private boolean gathering;
 
-    Tick(Loop loop, View view) {
+    Tick(Loop loop) {
         this.loop = loop;
-        this.view = view;
         messages = new RateMeter(loop.nowMs());
     }
 
     void countMessage() {
         messages.count();
-        if (!ticking && isBusy(1)) {
+        if (!ticking && messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S) {
             ticking = true;
-            loop.schedule(untilNextMs(), this::run);
+            beginAt(nextMs());
         }
     }
 
-    private boolean isBusy(double slack) {
-        return slack * messages.perS(loop.nowMs())
-                >= BUSY_MESSAGES_PER_S;
+    /** Whether work now waits for the next tick. */
+    boolean isGathering() {
+        return gathering;
     }
 
-    boolean isTicking() {
-        return ticking;
+    void withAnswers(Runnable task) {
+        gather(answers, task);
     }
-
-    /** Runs the task in the next tick, or now if there are none. */
-    void atNext(Runnable task) {
-        if (ticking) {
-            waiting.add(task);
-        } else {
-            task.run();
-        }
-    }
-
-    private long untilNextMs() {
-        return PERIOD_MS - Math.floorMod(loop.wallMs(), PERIOD_MS);
-    }
-
-    static final boolean B = Boolean.getBoolean("B");
-    private final ArrayDeque<Runnable> rounds = new ArrayDeque<>();
 
     public void withRounds(Runnable task) {
-        if (ticking && B) {
-            rounds.add(task);
+        gather(rounds, task);
+    }
+
+    private void gather(ArrayDeque<Runnable> tasks, Runnable task) {
+        if (gathering) {
+            tasks.add(task);
         } else {
             loop.execute(task);
         }
     }
 
+    private long nextMs() {
+        return loop.nowMs() + PERIOD_MS - Math.floorMod(loop.wallMs(), PERIOD_MS);
+    }
+
+    private void beginAt(long dueMs) {
+        loop.schedule(Math.max(0, dueMs - loop.nowMs()), () -> begin(loop.nowMs() - dueMs));
+    }
+
+    private void begin(long lateMs) {
+        long nextMs = nextMs();
+        boolean goesOn = HYSTERESIS * messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S;
+        boolean gathers = goesOn && lateMs < PERIOD_MS;
+        loop.serveHttp(gathers);
+        runAll(answers);
+        // A timer, so that the loop first forwards the new calls, and reads those that its peers have forwarded.
+        loop.schedule(0, () -> {
+            ticking = goesOn;
+            gathering = gathers;
+            if (goesOn) {
+                beginAt(nextMs);
+            }
+            if (!gathers) {
+                runAll(answers);
+            }
+            runAll(rounds);
+        });
+    }
+
+    /** What they add waits for the next tick. */
     private static void runAll(ArrayDeque<Runnable> tasks) {
         for (int left = tasks.size(); left > 0; left--) {
             tasks.remove().run();
         }
-    }
-
-    private void run() {
-        if (B) {
-            long nextMs = loop.nowMs() + untilNextMs();
-            boolean isLast = !isBusy(HYSTERESIS);
-            loop.serveHttp(!isLast);
-            runAll(waiting);
-            loop.schedule(0, () -> {
-                ticking = !isLast;
-                if (isLast) runAll(waiting); else loop.schedule(Math.max(0, nextMs - loop.nowMs()), this::run);
-                runAll(rounds);
-            });
-            return;
-        }
-        boolean goesOn = isBusy(HYSTERESIS);
-        if (goesOn) {
-            loop.schedule(untilNextMs(), this::run);
-        }
-        while (!waiting.isEmpty()) {
-            waiting.remove().run();
-        }
-        loop.serveHttp(goesOn);
-        ticking = goesOn;
     }
 }

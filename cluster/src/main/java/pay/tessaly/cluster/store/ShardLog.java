@@ -211,7 +211,6 @@ public final class ShardLog {
         }
         if (held.isEmpty() || held.getLast().position < writtenUpTo) {
             wal.whenDurable(writtenUpTo, loop, this::release);
-            if (MODE == 2) loop.execute(wal::writeSoon);
         }
         held.add(new Held(writtenUpTo, task));
     }
@@ -232,7 +231,6 @@ public final class ShardLog {
         return wal.isDurable(walPosition);
     }
 
-    static final int MODE = Integer.getInteger("wal", 1);
     private void release() {
         while (!held.isEmpty() && wal.isDurable(held.getFirst().position)) {
             held.remove().task.run();
@@ -245,6 +243,7 @@ public final class ShardLog {
 
     private void write(Encoder finished) {
         writtenUpTo = wal.append(finished, shard, state.tail());
-        if (MODE == 0) wal.writeSoon(); else if (MODE == 1) loop.execute(wal::writeSoon); else ((pay.tessaly.cluster.host.Loop) loop).schedule(1, wal::writeSoon);
+        // At the end of the loop's turn, so that the entries of all its shards share one sync.
+        loop.execute(wal::writeSoon);
     }
 }

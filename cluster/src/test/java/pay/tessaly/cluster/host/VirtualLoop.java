@@ -27,10 +27,15 @@ public final class VirtualLoop implements Loop {
         nowMs = untilMs;
     }
 
+    /** Time passes, and no task runs. */
+    public void stall(long durationMs) {
+        nowMs += durationMs;
+    }
+
     private void runBefore(long untilMs) {
         while (!tasks.isEmpty() && tasks.element().atMs < untilMs) {
             Task task = tasks.remove();
-            nowMs = task.atMs;
+            nowMs = Math.max(nowMs, task.atMs);
             task.work.run();
         }
     }

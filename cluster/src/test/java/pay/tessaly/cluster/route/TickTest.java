@@ -9,7 +9,7 @@ import pay.tessaly.cluster.host.VirtualLoop;
 
 class TickTest {
     private final VirtualLoop loop = new VirtualLoop();
-    private final Tick tick = new Tick(loop, new View());
+    private final Tick tick = new Tick(loop);
     private final List<Long> waitsMs = new ArrayList<>();
     private final List<Long> timesOfDayMs = new ArrayList<>();
 
@@ -20,7 +20,7 @@ class TickTest {
                 tick.countMessage();
             }
             long askedMs = loop.nowMs();
-            tick.atNext(() -> {
+            tick.withRounds(() -> {
                 waitsMs.add(loop.nowMs() - askedMs);
                 timesOfDayMs.add(loop.wallMs());
             });
@@ -53,10 +53,21 @@ class TickTest {
     }
 
     @Test
+    void nothingWaitsOnAReactorThatHasFallenBehind() {
+        work(20, 2000);
+        loop.stall(3 * Tick.PERIOD_MS);
+        work(20, 3);
+        assertThat(loop.holdsHttp()).isFalse();
+        assertThat(waitsMs).hasSize(2003).endsWith(0L, 0L, 0L);
+        work(20, 3);
+        assertThat(loop.holdsHttp()).isTrue();
+    }
+
+    @Test
     void ticksEndWithTheLoadAndLeaveNothingWaiting() {
         work(20, 2000);
         work(0, 5000);
-        assertThat(tick.isTicking()).isFalse();
+        assertThat(tick.isGathering()).isFalse();
         assertThat(loop.holdsHttp()).isFalse();
         assertThat(waitsMs).hasSize(7000).endsWith(0L, 0L, 0L, 0L);
     }

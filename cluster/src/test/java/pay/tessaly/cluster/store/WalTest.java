@@ -76,9 +76,10 @@ class WalTest {
     }
 
     private static void append(Wal wal, long from, long upTo) {
-        LongStream.range(from, upTo)
-                .forEach(number ->
-                        wal.append(new Encoder().number(0).number(number).text("padding")));
+        LongStream.range(from, upTo).forEach(number -> {
+            wal.append(new Encoder().number(0).number(number).text("padding"));
+            wal.writeSoon();
+        });
     }
 
     private static List<Long> numbers(long from, long upTo) {
@@ -90,6 +91,7 @@ class WalTest {
         ArrayDeque<Runnable> writer = new ArrayDeque<>();
         Wal wal = open(0, null, writer::add);
         long end = wal.append(new Encoder().number(0));
+        wal.writeSoon();
         List<String> told = new ArrayList<>();
         wal.whenDurable(end, Runnable::run, () -> told.add("durable"));
         assertThat(told).isEmpty();
@@ -190,6 +192,21 @@ class WalTest {
 
         assertThat(recovered).containsExactly(0L, 2L, 3L, 4L);
         assertThat(gaps).hasSize(1);
+    }
+
+    @Test
+    void theEntriesOfOneTurnShareAWrite() {
+        ArrayDeque<Runnable> turn = new ArrayDeque<>();
+        List<Runnable> writes = new ArrayList<>();
+        Wal wal = open(0, null, write -> {
+            writes.add(write);
+            write.run();
+        });
+        Logs.grow(new ShardLog(0, wal, turn::add, new LogState()), 1);
+        Logs.grow(new ShardLog(1, wal, turn::add, new LogState()), 1);
+        turn.forEach(Runnable::run);
+        assertThat(writes).hasSize(1);
+        assertThat(wal.isDurable(wal.end())).isTrue();
     }
 
     @Test

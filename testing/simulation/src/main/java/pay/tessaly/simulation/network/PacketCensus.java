@@ -139,7 +139,6 @@ public final class PacketCensus implements Scenario {
         time.count("ms added to the gateway's, at p99", p99Ms);
         time.count("ms added to the gateway's, at most", completionsMs.getLast());
         Violation.unless(p99Ms <= MAX_ADDED_P99_MS, "checkouts added %s ms at p99", p99Ms);
-        Violation.unless(
-                packets <= (long) maxPacketsACheckout * sold, "%s checkouts cost %s packets", sold, packets);
+        Violation.unless(packets <= (long) maxPacketsACheckout * sold, "%s checkouts cost %s packets", sold, packets);
     }
 }

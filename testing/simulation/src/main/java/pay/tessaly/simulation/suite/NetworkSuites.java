@@ -19,7 +19,7 @@ public final class NetworkSuites {
     public static Stream<Listed> all() {
         return Stream.of(
                 census(3, 1000, 4, 1),
- census(24, 125, 22, 1),
+                census(24, 125, 22, 1),
                 census(48, 125, 22, 0),
                 census(201, 125, 22, 0),
                 census(1000, 25, 60, 0),
@@ -27,13 +27,20 @@ public final class NetworkSuites {
                 failing("slow-relay", FailingRelay.Failure.SLOW),
                 failing("cut-relay", FailingRelay.Failure.CUT_OFF_FROM_ONE),
                 new Listed(new Suite("relay-faults", Readers::shape, NetworkSuites::underFaults), 1),
- new Listed(new Suite("tick-faults", time -> Readers.shape(time).withNodes(3, 0), NetworkSuites::tickingUnderFaults), 3));
+                new Listed(
+                        new Suite(
+                                "tick-faults",
+                                time -> Readers.shape(time).withNodes(3, 0),
+                                NetworkSuites::tickingUnderFaults),
+                        3));
     }
 
     private static Listed census(int nodes, int checkoutsANodePerS, int maxPacketsACheckout, int quickSeeds) {
         return new Listed(
                 new Suite(
-                        "packets-" + nodes, _ -> PacketCensus.shape(nodes), world -> List.of(new PacketCensus(world, checkoutsANodePerS, maxPacketsACheckout))),
+                        "packets-" + nodes,
+                        _ -> PacketCensus.shape(nodes),
+                        world -> List.of(new PacketCensus(world, checkoutsANodePerS, maxPacketsACheckout))),
                 quickSeeds);
     }
 
