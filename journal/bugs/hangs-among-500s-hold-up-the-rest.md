@@ -9,4 +9,4 @@
 **What we tried.** Counting only those that weren't overtaken. Prompt failures then widened the window for a receiver that is merely slow, which is
 [brief-500s-swamp-steady-receiver](brief-500s-swamp-steady-receiver.md), and its test failed. That bug is the worse, so the change was undone.
 
-**Test.** `WebhookDeliveryTest.eventsThatHangAmongPromptFailuresHoldUpNoNewOne` is expected to fail.
+**Test.** `WebhookDeliveryTest.eventsThatHangAmongPromptFailuresHoldUpNoNewOne` is expected to fail. The bug shows in about three seeds of ten, so the test tries 30.

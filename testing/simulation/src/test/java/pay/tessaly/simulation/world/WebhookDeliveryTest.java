@@ -23,13 +23,17 @@ import tools.jackson.databind.json.JsonMapper;
 
 class WebhookDeliveryTest {
     private static final int HANG = -1;
+
+    /** A new cluster hands some shards to other leaders, which may send an event again. */
+    private static final long LEADERS_SETTLE_MS = 30_000;
+
     private static final String ORDER = """
             {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s", "amount": 900}]}""";
 
-    private final Timeline time = new Timeline(1, null);
-    private final World world = new World(time, Shape.small(time).withNodes(3, 0));
     private final List<JsonNode> taken = new ArrayList<>();
     private final List<String> refused = new ArrayList<>();
+    private Timeline time;
+    private World world;
     private int requests;
     private int status = 204;
     private int refusal = 500;
@@ -37,6 +41,13 @@ class WebhookDeliveryTest {
 
     @BeforeEach
     void found() {
+        foundWith(1);
+    }
+
+    private void foundWith(long seed) {
+        time = new Timeline(seed, null);
+        world = new World(time, Shape.small(time).withNodes(3, 0));
+        taken.clear();
         world.found();
         world.gateway().setWeather(Weather.INSTANT);
         world.receiveWebhooks((request, respond) -> {
@@ -56,6 +67,7 @@ class WebhookDeliveryTest {
 
     @Test
     void anEventSaysWhenItHappened() {
+        time.passMs(LEADERS_SETTLE_MS);
         sell("c");
         put("/v1/checkouts/c/refunds/r?wait=9", "{\"seller\": \"s\", \"amount\": 5}");
         put("/v1/sellers/s/payouts/p?wait=9", "{\"currency\": \"USD\", \"amount\": 5}");
@@ -183,6 +195,13 @@ class WebhookDeliveryTest {
     @Test
     @ExpectedToFail(value = "hangs-among-500s-hold-up-the-rest", withExceptions = AssertionError.class)
     void eventsThatHangAmongPromptFailuresHoldUpNoNewOne() {
+        for (int seed = 1; seed <= 30; seed++) {
+            foundWith(seed);
+            expectANewEventBehindHangsAndFailures();
+        }
+    }
+
+    private void expectANewEventBehindHangsAndFailures() {
         refusal = HANG;
         status = 500;
         for (int sale = 0; sale < 120; sale++) {
@@ -199,18 +218,21 @@ class WebhookDeliveryTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 40})
     void promptFailuresWidenNoWindow(int failures) {
+        List<Long> failedAtMs = new ArrayList<>();
         world.receiveWebhooks((_, respond) -> {
-            if (++requests <= failures) {
+            // Requests that leave together arrive in any order, and one that a later one has overtaken rightly takes no room.
+            if (++requests <= failures || time.nowMs() < failedAtMs.getFirst() + 10) {
+                failedAtMs.add(time.nowMs());
                 respond.accept(new Response(500, headers, new byte[0]));
             }
         });
-        time.passMs(30_000);
+        time.passMs(LEADERS_SETTLE_MS);
         for (int sale = 0; sale < 500; sale++) {
             world.client().insist("PUT", "/v1/checkouts/c" + sale, ORDER, _ -> {});
             time.passMs(20);
         }
         int shards = world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).size();
-        assertThat(requests).isBetween(failures + shards, 32 * shards + failures);
+        assertThat(requests).isBetween(failedAtMs.size() + shards, 32 * shards + failedAtMs.size());
     }
 
     @Test
