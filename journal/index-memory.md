@@ -1,5 +1,7 @@
 # The indexes' memory
 
+RocksDB has since been [replaced](key-index.md).
+
 **Problem.** A node's resident memory grew by 12 MiB a minute at 25,000 checkouts a second. We blamed the indexes'
 filters, which RocksDB keeps outside its cache by default.
 

@@ -1,10 +1,10 @@
 # rebuild-stalls-payments
 
-**Found by** a model's reading of this project's manual and journal. It is **open**. A test shows one way to it, which may not be the one that was seen.
+**Found by** a model's reading of this project's manual and journal. A test showed one way to it, which is fixed. That may not be the one that was seen.
 
 **How it showed.** [Once](../moves.md), while a wiped node copied 21 GB under a sale of 2,000 a second, all payments stood for 2 s and 1,847 submits were refused. The audit was clean. It didn't recur with a probe on the disk.
 
-**Cause.** Unknown. All the nodes shared one machine and one disk, and a wiped node's copy isn't paced. With one replica of three rebuilding, every commit needs both of the others, so a pause of either, or of that disk, stops every shard. That is a guess.
+**Cause,** as far as we first knew. All the nodes shared one machine and one disk, and a wiped node's copy isn't paced. With one replica of three rebuilding, every commit needs both of the others, so a pause of either, or of that disk, stops every shard. That is a guess.
 
 **What we tried.** Three simulated nodes sold 100 a second, and one was wiped after 25 s. In three seeds nothing was refused, and the longest time without an accepted checkout was 90 ms.
 Its history was tiny, and simulated nodes share no disk, so this shows only that the protocol has no such pause of its own.
@@ -32,13 +32,20 @@ The longest pause is the kill's, which in the first run fell together with the s
 | Was wiped, and copies one shard at a time, not three | 2.7 s |
 
 So an unpaced copy can stop all payments, but only on a device that takes about half a second for one of its writes, and those are 4 MiB at most. The disk that we measured is far faster.
-Fewer copies at once don't help, so that change was dropped. What is left is to pace a wiped node's copy by its peers' disks, which leaves shards a replica short for longer. It wasn't built.
+Fewer copies at once don't help, so that change was dropped. We then thought that the copy must be paced by its peers' disks.
 A first model let a copy end while its last write was still in the queue, and overstated the stall as 5.4 s.
 
 **The 0.3 s was one seed's luck.** An unrelated change gave that seed other random numbers, and 2.3 s. Over twelve seeds, a node that has its folder stops payments for 0.3 to 4.0 s on 0.4.0, and for over 2 s in four of them.
 The build of that day took 0.4 to 3.4 s, and over 2 s in two. So on such a disk a plain restart has the bug too.
 Over 63 seeds, 0.4.0 is over 2 s in 17 and 0.5 in 18. Their medians are 1.1 and 1.4 s, which a rank test can't tell apart (p = 0.27).
 
-**Test.** `SharedDiskTest.aNodeThatIsRebuiltStopsNoPayments` and `noRestartStopsPayments` are expected to fail. Each has 21 seeds, and the median restart must stay under 2 s.
+**The cause in the model.** A trace of every sync showed that the stalls follow the size of single syncs, and not the copy's rate. Three copies each synced 400 to 850 KB at once. After a plain restart, a checkpoint synced 1.4 MB that
+its history had gathered since the last one. The log's next write waited behind all of it.
 
-**What to do.** Give each node a disk of its own, and repeat refused requests, as the clients do.
+**Fix.** A history is synced after each quarter of a log segment, which is 4 MiB, and a node's shards take turns at that (`SyncTurns`). Slices alone wouldn't do, since a restart replays all shards at once. Nothing is slowed on purpose.
+Over 21 seeds each, the longest stall is now 0.4 to 0.9 s after a restart, and 0.3 to 1.0 s in a rebuild.
+
+**Limit.** The slice is fixed. One that shrank with the time of a sync would starve the history on a disk whose syncs are slow at any size. So a device that writes under about 8 MB a second can still hold the log up for half a second.
+A checkpoint's image is still one sync. The run of 21 GB wasn't repeated.
+
+**Test.** `SharedDiskTest.aNodeThatIsRebuiltStopsNoPayments` and `noRestartStopsPayments`, with 21 seeds each.

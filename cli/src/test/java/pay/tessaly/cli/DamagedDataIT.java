@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -24,6 +23,7 @@ import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.store.Format;
+import pay.tessaly.cluster.store.ShardFiles;
 
 /** Data folders that are shared, foreign, damaged or gone. The last test serves everything from the folder that was damaged. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -126,11 +126,8 @@ class DamagedDataIT {
         node.process().kill();
         flipBit(node.data().resolve("shards/1/checkpoint"), -1);
         flipBit(node.data().resolve("shards/2/history"), 30);
-        try (Stream<Path> files = Files.list(node.data().resolve("shards/3/index"))) {
-            for (Path run : files.toList()) {
-                flipBit(run, 10);
-            }
-        }
+        Path index = Files.createDirectories(node.data().resolve("shards/3/index"));
+        Files.write(index.resolve(ShardFiles.START + "-999999"), new byte[200]);
         flipBit(node.data().resolve("log/1"), 5);
         node.process().start();
 

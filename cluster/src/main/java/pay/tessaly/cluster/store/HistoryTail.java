@@ -24,23 +24,25 @@ final class HistoryTail {
     /** Oldest first. The last is the one being filled. */
     private final List<Block> blocks = new ArrayList<>();
 
+    private Block filling;
     private int writtenBlocks;
     private int keptBlocks;
     private boolean wasWrittenBlockRead;
     private @Nullable Encoder spare;
 
     HistoryTail(long end) {
-        blocks.add(new Block(end, new Encoder()));
+        filling = new Block(end, new Encoder());
+        blocks.add(filling);
     }
 
     Block filling() {
-        return blocks.getLast();
+        return filling;
     }
 
     void startBlock() {
-        Block full = filling();
-        blocks.add(new Block(
-                full.end(), spare != null ? spare.clear() : new Encoder(Math.min(BLOCK_BYTES, 2 * full.bytes.size()))));
+        Encoder empty = spare != null ? spare.clear() : new Encoder(Math.min(BLOCK_BYTES, 2 * filling.bytes.size()));
+        filling = new Block(filling.end(), empty);
+        blocks.add(filling);
         spare = null;
     }
 

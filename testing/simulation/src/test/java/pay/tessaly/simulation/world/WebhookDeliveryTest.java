@@ -220,7 +220,8 @@ class WebhookDeliveryTest {
     void promptFailuresWidenNoWindow(int failures) {
         List<Long> failedAtMs = new ArrayList<>();
         world.receiveWebhooks((_, respond) -> {
-            // Requests that leave together arrive in any order, and one that a later one has overtaken rightly takes no room.
+            // Requests that leave together arrive in any order, and one that a later one has overtaken rightly takes no
+            // room.
             if (++requests <= failures || time.nowMs() < failedAtMs.getFirst() + 10) {
                 failedAtMs.add(time.nowMs());
                 respond.accept(new Response(500, headers, new byte[0]));
