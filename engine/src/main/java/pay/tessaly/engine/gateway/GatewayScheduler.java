@@ -372,7 +372,7 @@ public final class GatewayScheduler {
         reportSoon();
         seen.requests++;
         gateway.searchAny(
-                new OperationRef(OperationRef.Kind.AUTHORIZATION, "probe", "probe", 1),
+                new OperationRef(OperationRef.Kind.AUTHORIZATION, "", "", 1),
                 (answer, _) -> heard(answer, loop.nowMs() - askedMs));
     }
 

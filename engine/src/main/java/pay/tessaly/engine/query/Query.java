@@ -88,7 +88,7 @@ public sealed interface Query extends Encodable {
                 timesMs.write(out.number(30));
                 out.number(position).number(limit);
             }
-            case OpenAt(int place, long page) -> out.number(90).number(place).number(page);
+            case OpenAt(int place, long page) -> out.number(81).number(place).number(page);
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -106,7 +106,7 @@ public sealed interface Query extends Encodable {
             case 2 -> new ShardTotals();
             case 3 -> new JournalFrom(in.number(), in.count());
             case 30 -> new JournalBetween(Span.read(in), in.number(), in.count());
-            case 90 -> new OpenAt(in.count(), in.number());
+            case 81 -> new OpenAt(in.count(), in.number());
             case 50 -> new Inspect(InspectionQuery.read(in));
             default -> throw MalformedException.unknown("query", tag);
         };

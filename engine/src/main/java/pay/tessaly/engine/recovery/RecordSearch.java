@@ -152,7 +152,8 @@ final class RecordSearch {
 
     /** The command that must come before its traces are applied, unless all is at the gateway that the checkout names. */
     Optional<RestorationCommand> relocation() {
-        GatewaySet others = holds().map(this::placeOf)
+        GatewaySet others = found.getOrDefault(ref(Kind.AUTHORIZATION, "", 1), List.of()).stream()
+                .map(this::placeOf)
                 .filter(each -> each != place)
                 .reduce(GatewaySet.NONE, GatewaySet::with, GatewaySet::with);
         return others.isEmpty() && place == roster.placeOf(checkout.gateway(), checkout.key())

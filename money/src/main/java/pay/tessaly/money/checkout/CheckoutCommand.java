@@ -36,7 +36,7 @@ public sealed interface CheckoutCommand extends Command {
     int RESUME = 71;
     int PASSED_IN_TIME = 72;
     int OF_RESTORE = 85;
-    int FAIL_OVER = 90;
+    int FAIL_OVER = 75;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override

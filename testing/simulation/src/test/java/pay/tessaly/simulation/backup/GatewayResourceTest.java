@@ -261,7 +261,7 @@ class GatewayResourceTest {
                 "challenged",
                 methods("b tok_3ds", "gateway-1 t") + ",'three_d_secure':{'return_url':'https://shop.test'}");
 
-        setWeather(1, "{'drop_response':1}");
+        setWeather(1, "{'drop_response':1,'lose_callback':1}");
         sell("doubted", methods("b t", "gateway-1 t"));
         time.passMs(2000);
         assertThat(put("/v1/checkouts/new", order(methods("b t", "gateway-1 t")))
