@@ -6,5 +6,11 @@ plant inherited-calls-at-once elections replica/ProposalBatcher ' && earlierLeas
 plant every-checkout-is-own elections gateway/CallDispatcher 'ownCheckouts.contains(call.ref().owner())' true
 plant vote-hides-lease close-calls raft/Voting 'leases.onEarlyVote(vote.leaseLeftMs());' ''
 plant lease-never-counted close-calls raft/Voting 'leases.onVoting();' ''
-plant hand-over-within-lease elections replica/Voter 'group.earlierLeaseLeftMs() > 0' false
 plant early-below-the-level upgrade replica/Voter 'featureLevel().atLeast(FeatureLevel.V0_5)' 'featureLevel().atLeast(FeatureLevel.V0_2)'
+
+# Noticing a failure soon, and without a storm.
+plant closing-ignored failover raft/Consensus 'watch.onConnectionClosed();' ''
+plant silence-never-short failover raft/LeaderWatch 'LEAST_SILENCE_MS = 250' 'LEAST_SILENCE_MS = 700'
+plant gaps-forgotten false-alarms raft/LeaderWatch 'if (expectsMore) {' 'if (false) {'
+plant every-closing-believed false-alarms raft/LeaderWatch 'loop.nowMs() - closedMs >= CLOSINGS_APART_MS' true
+plant slow-followers-depose false-alarms raft/Consensus 'patience.onFollowersSlow();' ''

@@ -10,14 +10,17 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
-/** One node is killed, frozen or cut off. Every shard must take writes again within two seconds. */
+/** One node crashes, loses its power, is frozen or is cut off. Every shard must take writes again within two seconds, and its replicas must give the node up far sooner. */
 public final class Failover implements Scenario {
     private static final long LIMIT_MS = 2000;
+    private static final long CRASH_NOTICED_MS = 100;
+    private static final long SILENCE_NOTICED_MS = 500;
 
     private final World world;
     private final Timeline time;
     private final Machine victim;
     private Runnable cure = () -> {};
+    private long noticedWithinMs = SILENCE_NOTICED_MS;
     private long slowestMs;
     private int waiting;
 
@@ -30,7 +33,12 @@ public final class Failover implements Scenario {
 
     private void strike() {
         Set<Machine> all = Set.copyOf(world.machines());
-        switch (time.random().nextInt(3)) {
+        switch (time.random().nextInt(4)) {
+            case 3 -> {
+                victim.kill();
+                cure = victim::start;
+                noticedWithinMs = CRASH_NOTICED_MS;
+            }
             case 0 -> {
                 victim.cutPower();
                 cure = victim::start;
@@ -44,11 +52,23 @@ public final class Failover implements Scenario {
             }
         }
         time.trace(() -> "FAULT " + victim + " is gone");
+        time.afterMs(noticedWithinMs, this::requireNoticed);
         long struckMs = time.nowMs();
         for (Machine machine : world.machines()) {
             for (int number = 0; number < 4 && machine != victim; number++) {
                 write(machine, "/v1/checkouts/" + machine + number, Probe.CHECKOUT, struckMs);
                 write(machine, "/v1/sellers/probe" + number + "/payouts/" + machine, Probe.PAYOUT, struckMs);
+            }
+        }
+    }
+
+    private void requireNoticed() {
+        for (Shard shard : world.placement().orElseThrow().shards()) {
+            int seat = shard.replicaIdOf(victim.name());
+            for (Machine machine : world.machines()) {
+                if (seat != Shard.NO_REPLICA_ID && machine != victim && shard.replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID) {
+                    Violation.unless(machine.node().view().liveLeader(shard.id()) != seat, "%s still follows %s after %d ms", machine, victim, noticedWithinMs);
+                }
             }
         }
     }

@@ -42,7 +42,9 @@ public final class CloseCalls implements Scenario {
                 this::reportFromBeforeAWipe,
                 this::voteFromALostDisk,
                 this::restartInALease,
-                this::lateHandOver,
+                this::leaseKnownOnlyToAVoter,
+this::leaveAfterAnEarlyElection,
+this::lateHandOver,
                 this::lateAnswers);
         stage.settle();
         world.time().any(scripts).run();
@@ -119,6 +121,35 @@ public final class CloseCalls implements Scenario {
         world.time().count("restarts in a lease", 1);
     }
 
+    /** The candidate has long been cut off from the leader, and the one who elects it has just renewed the lease. */
+    private void leaseKnownOnlyToAVoter() {
+        Machine leader = stage.leader();
+        Machine voter = stage.anyBut(leader);
+        Machine candidate = stage.anyBut(leader, voter);
+        stage.letThrough(message -> !message.isBetween(leader, candidate));
+        stage.passMs(ELECTION_MS);
+        stage.next(message -> message.is(APPENDED, voter, leader));
+
+        stage.letThrough(message -> !message.involves(leader) && !message.is(PRE_VOTE, voter, candidate));
+        leader.resetConnections();
+        stage.passMs(ELECTION_MS);
+        world.time().count("leases known only to a voter", 1);
+    }
+
+    /** A successor is asked to stop while the old leader, whose connections were only reset, still holds its lease. */
+    private void leaveAfterAnEarlyElection() {
+        Machine leader = stage.leader();
+        Machine successor = stage.anyBut(leader);
+        stage.letThrough(message -> !message.involves(leader) && (message.kind() != PRE_VOTE || message.from() == successor));
+        leader.resetConnections();
+        successor.node().leave();
+        stage.passMs(ELECTION_MS);
+        stage.letThrough(_ -> true);
+        successor.kill();
+        successor.start();
+        world.time().count("departures after an early election", 1);
+    }
+
     /** A hand-over fails, and the leader carries on. Then the heir's call for votes makes the third forget its leader. */
     private void lateHandOver() {
         Machine heir = stage.leader();
@@ -152,7 +183,7 @@ public final class CloseCalls implements Scenario {
         stage.letThrough(message -> !message.involves(leader));
         Runnable release = leader.holdTimers();
         stage.await(
-                () -> world.machines().stream().anyMatch(other -> other != leader && Stage.leads(other)),
+                () -> world.machines().stream().anyMatch(other -> other != leader && Stage.holdsLease(other)),
                 "a successor");
         late.forEach(answer -> answer.arrival().run());
         stage.passMs(ROUND_MS);

@@ -1,5 +1,8 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.simulation.script.CloseCalls;
+import pay.tessaly.simulation.consensus.FalseAlarms;
 import static pay.tessaly.simulation.suite.Suites.payments;
 
 import java.util.List;
@@ -39,6 +42,8 @@ public final class ConsensusSuites {
                 new Listed(
                         new Suite("leader-bugs", Shape::small, world -> payments(world, 150, new LeaderBugs(world))),
                         20),
+                new Listed(new Suite("false-alarms", FalseAlarms::shape, world -> payments(world, 400, new FalseAlarms(world))), 12),
+                new Listed(new Suite("close-calls-0.4", time -> oneShard(threeNodes(time)), world -> List.of(new CloseCalls(world), new ReplicasAgree(world)), FeatureLevel.V0_4), 20),
                 new Listed(new Suite("dead-peer", ConsensusSuites::threeNodes, ConsensusSuites::deadPeer), 20),
                 new Listed(
                         new Suite(
