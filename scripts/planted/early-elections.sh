@@ -10,7 +10,7 @@ plant early-below-the-level upgrade replica/Voter 'featureLevel().atLeast(Featur
 
 # Noticing a failure soon, and without a storm.
 plant closing-ignored failover raft/Consensus 'watch.onConnectionClosed();' ''
-plant silence-never-short failover raft/LeaderWatch 'LEAST_SILENCE_MS = 250' 'LEAST_SILENCE_MS = 700'
+plant silence-never-short failover raft/LeaderWatch 'LEAST_SILENCE_MS = 275' 'LEAST_SILENCE_MS = 700'
 plant gaps-forgotten false-alarms raft/LeaderWatch 'if (expectsMore) {' 'if (false) {'
 plant every-closing-believed false-alarms raft/LeaderWatch 'loop.nowMs() - closedMs >= CLOSINGS_APART_MS' true
 plant slow-followers-depose false-alarms raft/Consensus 'patience.onFollowersSlow();' ''

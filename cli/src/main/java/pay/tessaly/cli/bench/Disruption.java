@@ -40,6 +40,12 @@ final class Disruption implements Instrument {
         Kind(int endS) {
             this.endS = endS;
         }
+
+        /** As the command line spells it. */
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     record Played(List<FaultPlayer.Event> disruption) implements Reading {

@@ -14,8 +14,8 @@ import pay.tessaly.cluster.host.Loop;
  * then one election.
  */
 final class LeaderWatch {
-    /** A leader that waits for an answer repeats its append within this time. */
-    private static final long LEAST_SILENCE_MS = 250;
+    /** A leader that waits for an answer repeats its append within 250 ms. */
+    private static final long LEAST_SILENCE_MS = 275;
 
     /** A gap is remembered for this long, and at most twice as long. */
     private static final long MEMORY_MS = 15_000;

@@ -154,6 +154,9 @@ final class Replica {
         if (voter != null) {
             voter.tick();
         }
+        if (closed) {
+            return;
+        }
         if (stateMachine != null) {
             stateMachine.tick();
             store.tick(stateMachine);

@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Machine;
@@ -135,14 +134,6 @@ class SlowCommitsTest {
     }
 
     @Test
-    void aBackupMostlyBeginsWithinAFewTries() {
-        assertThat(withEachSeed(() -> backupBegins(800)))
-                .filteredOn(began -> began)
-                .hasSizeGreaterThanOrEqualTo(24);
-    }
-
-    @Test
-    @ExpectedToFail(value = "slowest-disks-leave-shards-leaderless", withExceptions = AssertionError.class)
     void aBackupAlwaysBeginsWithinAFewTries() {
         assertThat(withEachSeed(() -> backupBegins(800))).containsOnly(true);
     }
