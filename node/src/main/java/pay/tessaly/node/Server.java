@@ -19,6 +19,7 @@ import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.backup.BarrierQuery;
 import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.gateway.GatewayLinks;
+import pay.tessaly.engine.gateway.KeyAges;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.ShardFeed;
@@ -79,7 +80,8 @@ public final class Server {
 
     private StateMachine stateMachine(Reactor reactor, Shard shard, ShardHistory history) {
         var feed = new ShardFeed(new References(reactor.view().placement().clusterName()));
-        var site = new ShardContext(reactor, shard, history, gateways.on(reactor), feed, lastAnswers);
+        KeyAges keyAges = keyAges(reactor, shard);
+        var site = new ShardContext(reactor, shard, history, gateways.on(reactor), feed, keyAges, lastAnswers);
         ShardState state = ShardStates.create(reactor.view().placement(), shard, history);
         List<Settlements> settlements = gateways.feedsOn(reactor);
         Receiver.Factory webhooks =
@@ -88,6 +90,7 @@ public final class Server {
         FeatureLevel floor = config.node().newestLevel().floor();
         return new ShardMachine(
                 state,
+                keyAges,
                 leader -> new ShardLeader(
                         shard.id(),
                         state,
@@ -97,7 +100,16 @@ public final class Server {
                         () -> reactor.view().placement().featureLevel()));
     }
 
-    /** Whether a refund or payout of a shard that it has handed over is still under way. If it stops now, that call is left in doubt. */
+    /** A ledger shard's calls are payouts, which are always looked up first, so its replicas ask nothing. */
+    private static KeyAges keyAges(Reactor reactor, Shard shard) {
+        return new KeyAges(reactor.loop(), then -> {
+            if (shard.kind().equals(ShardKinds.CHECKOUT)) {
+                reactor.router().read(shard.id(), new Instruction.DateCalls(), 0, then);
+            }
+        });
+    }
+
+    /** Whether a call of a shard that it has handed over is still under way. If it stops now, that call is left in doubt. */
     public boolean awaitsGateway() {
         return lastAnswers.get() > 0;
     }

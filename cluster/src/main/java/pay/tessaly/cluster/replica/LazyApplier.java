@@ -30,7 +30,7 @@ final class LazyApplier implements Encodable {
         this.mayLag = mayLag;
     }
 
-    /** Only for an {@link Inspection}, which must not change when batches are applied. */
+    /** Only for what reads no state, and for an {@link Inspection}, which must not change when batches are applied. */
     StateMachine lagging() {
         return machine;
     }

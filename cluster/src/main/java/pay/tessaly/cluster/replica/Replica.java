@@ -46,6 +46,7 @@ final class Replica {
     private @Nullable Voter voter;
     private @Nullable Import running;
     private long copiedUpTo;
+    private long tickedAtEntry;
     private long nextImportMs;
     private long nextScrubMs;
     private boolean holdsPermit;
@@ -159,6 +160,10 @@ final class Replica {
         }
         if (stateMachine != null) {
             stateMachine.tick();
+            if (store.log().applied().index() >= tickedAtEntry + StateMachine.ENTRIES_A_TICK) {
+                tickedAtEntry = store.log().applied().index();
+                stateMachine.lagging().tick();
+            }
             store.tick(stateMachine);
             int replicaId = shard().replicaIdOf(shared.node());
             if (replicaId != Shard.NO_REPLICA_ID && (voter == null || heir.hasAnswer())) {

@@ -23,6 +23,12 @@ public interface StateMachine extends Encodable {
 
     void load(Decoder image);
 
+    /** So that a quiet shard pays little for what its ticks do. */
+    int ENTRIES_A_TICK = 32;
+
+    /** Called on every replica as entries commit, ten times a second at most. It must not change the state. */
+    default void tick() {}
+
     /** This replica now leads, and has applied all that earlier leaders committed. */
     LeaderRole lead(Leader leader);
 }

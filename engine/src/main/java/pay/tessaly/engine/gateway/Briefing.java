@@ -35,7 +35,9 @@ public record Briefing(long lastEntry, List<Note> notes) implements Encodable {
         /** Nobody's has run: none was sent, or the gateway was too busy for each.  */
         NONE,
         /** Nobody's has run, unless it is one of those that the note marks.  */
-        ONLY_MARKED;
+        ONLY_MARKED,
+        /** Its only copy was unanswered when its sender's term ended, and that node will pass the answer on. Since V0_5. */
+        FIRST_UNDER_WAY;
 
         /** That stays true whatever the receiver has sent since. */
         boolean rulesOutAll() {

@@ -15,10 +15,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.saga.OperationRef;
 
 /** One leader's side of each {@link Briefing}: the one that it gets, and the one that it gives. */
 public final class Briefings {
+    private static final long NO_MARK = -1;
+
     private final CallDispatcher dispatcher;
     private final Leader leader;
 
@@ -118,7 +121,7 @@ public final class Briefings {
             AtomicInteger awaited) {
         List<Briefing.Note> notes = Stream.concat(
                         held.values().stream(), open.stream().map(this::noteOn).filter(Objects::nonNull))
-                .sorted(Comparator.comparing(note -> note.copies() == Briefing.Copies.NONE))
+                .sorted(Comparator.comparingInt(Briefings::rank))
                 .limit(Briefing.MAX_NOTES)
                 .toList();
         if (!notes.isEmpty()) {
@@ -131,9 +134,22 @@ public final class Briefings {
         awaited.addAndGet(underWay.size());
     }
 
+    /** If there are too many, those that only save a second are left out first. */
+    private static int rank(Briefing.Note note) {
+        if (note.copies() == Briefing.Copies.NONE) {
+            return Priority.of(note.ref().kind()).isTransfer() || note.ref().kind() == OperationRef.Kind.REVERSAL
+                    ? 1
+                    : 2;
+        }
+        return note.copies() == Briefing.Copies.FIRST_UNDER_WAY ? 2 : 0;
+    }
+
     /** It marks a copy that is under way, if only that one and those that are marked already may have run. */
     private Briefing.@Nullable Note noteOn(InFlightCall inFlightCall) {
         Briefing.Note note = inFlightCall.note();
+        if (note != null && note.copies() == Briefing.Copies.FIRST_UNDER_WAY && inFlightCall.isSending()) {
+            underWay.put(inFlightCall, NO_MARK);
+        }
         if (note != null || !inFlightCall.hasOnlyMetRefusals()) {
             return note;
         }
@@ -156,7 +172,8 @@ public final class Briefings {
             return;
         }
         lastAnswers.decrementAndGet();
-        if (answer == GatewayResult.Nothing.REJECTED || answer instanceof GatewayResult.Throttled) {
+        if (mark != NO_MARK
+                && (answer == GatewayResult.Nothing.REJECTED || answer instanceof GatewayResult.Throttled)) {
             send.accept(new Briefing.Refusal(inFlightCall.ref(), mark));
         }
     }

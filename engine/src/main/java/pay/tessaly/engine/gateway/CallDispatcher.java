@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -20,6 +21,7 @@ import pay.tessaly.base.Invariant;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayCall;
@@ -37,6 +39,9 @@ public final class CallDispatcher {
     /** Inherited calls are mostly under way already, so they are spread out to let their answers come first. */
     private static final long TAKE_OVER_SPREAD_MS = 1000;
 
+    /** A leader that was deposed early has most likely died with its answers, so then they are spread only to spare this node. */
+    private static final long EARLY_TAKE_OVER_SPREAD_MS = 300;
+
     /** A refund or payout first leaves a {@link Briefing} this long to arrive, since a copy would start its proof again. */
     private static final long BRIEFING_MS = 500;
 
@@ -50,6 +55,7 @@ public final class CallDispatcher {
     private final LeaseWaiters leaseWaiters;
     private final CallGate gate;
     private final ShardFeed feed;
+    private final KeyAges keyAges;
     private final List<SearchCanary> canaries = new ArrayList<>();
     private final Briefings briefings;
     private final LongProofs longProofs;
@@ -66,11 +72,13 @@ public final class CallDispatcher {
     private StrayCallbacks onStrayAuthorization = (_, _, _) -> {};
     private Consumer<Outcome> onHoldShown = _ -> {};
     private Consumer<String> onPossibleTwin = _ -> {};
+    private long latestDateMs;
     private boolean ended;
 
     public CallDispatcher(
             Gateways gateways,
             ShardFeed feed,
+            KeyAges keyAges,
             Loop loop,
             Leader leader,
             Supplier<FeatureLevel> level,
@@ -82,6 +90,7 @@ public final class CallDispatcher {
         gate = new CallGate(leader.gate());
         briefings = new Briefings(this, leader);
         this.feed = feed;
+        this.keyAges = keyAges;
 
         longProofs = new LongProofs(spoiled, sagas, level, leader, loop);
         this.level = level;
@@ -159,8 +168,25 @@ public final class CallDispatcher {
     private void takeOver(GatewayCall call, CallSafety.Origin origin) {
         InFlightCall inFlightCall = add(call, origin, mostAgeMs(call.sinceMs()));
         briefings.takenOver(inFlightCall, call.ref());
-        long leastMs = Priority.of(call.ref().kind()).isTransfer() ? BRIEFING_MS : 1;
-        gate.start(inFlightCall, call.ref(), leastMs + loop.random().nextLong(TAKE_OVER_SPREAD_MS));
+        long fencedMs = leader.earlierLeaseLeftMs();
+        long leastMs = Math.max(fencedMs, Priority.of(call.ref().kind()).isTransfer() ? BRIEFING_MS : 1);
+        long spreadMs = fencedMs > 0 ? EARLY_TAKE_OVER_SPREAD_MS : TAKE_OVER_SPREAD_MS;
+        gate.start(inFlightCall, call.ref(), leastMs + loop.random().nextLong(spreadMs));
+    }
+
+    /** The latest date on any call that it has taken on. */
+    public long latestDateMs() {
+        return latestDateMs;
+    }
+
+    /** A time of the steady clock before which this cluster hadn't used the key. A capture may have left early, so it is as old as its order. */
+    OptionalLong unusedUntilMs(GatewayCall call) {
+        if (call.ref().kind() != OperationRef.Kind.CAPTURE) {
+            return keyAges.openedAfterMs(call.sinceMs());
+        }
+        return longProofs.sagas().apply(call.ref().owner()) instanceof Checkout checkout
+                ? keyAges.openedAfterMs(Math.min(call.sinceMs(), checkout.createdAtMs()))
+                : OptionalLong.empty();
     }
 
     public Briefings briefings() {
@@ -173,6 +199,7 @@ public final class CallDispatcher {
 
     private InFlightCall add(GatewayCall call, CallSafety.Origin origin, long ageMs) {
         InFlightCall inFlightCall = new InFlightCall(this, call, origin, ageMs);
+        latestDateMs = Math.max(latestDateMs, call.sinceMs());
         Invariant.check(open.add(inFlightCall), "an attempt opens once");
         if (call.ref().kind() == OperationRef.Kind.VOID) {
             openVoids.merge(call.ref().owner(), 1, Integer::sum);

@@ -46,7 +46,7 @@ final class CallSafety {
     private static final long SLACK_MS = 250;
 
     /** The other half is for the search's lag, and for the time that it and the request take. */
-    private static final long MAX_REPLAY_WINDOW_MS = GatewayProfile.TOLERATED_KEY_TTL_MS / 2;
+    static final long MAX_REPLAY_WINDOW_MS = GatewayProfile.TOLERATED_KEY_TTL_MS / 2;
 
     /** A call is given up once the gateway has rejected it for this long, so that a brief fault fails no payment. */
     private static final long REJECTED_FOR_GOOD_MS = 10_000;
@@ -112,6 +112,13 @@ final class CallSafety {
         use.sent(use.lastSentMs());
         become(new Replayable(Math.min(keyKeptUntilMs, use.lastSentMs() + MAX_REPLAY_WINDOW_MS)));
         return this;
+    }
+
+    /** Nobody had used the key by then, so copies may follow as after a first use, with no look-up. One that must be closed still is. */
+    void wasUnusedUntil(long unusedMs, long replayWindowMs) {
+        if (state instanceof LookingUp) {
+            become(new Replayable(unusedMs + Math.min(replayWindowMs, MAX_REPLAY_WINDOW_MS)));
+        }
     }
 
     /** Takes the profile that is in force. What it no longer promises is dropped from a proof that is under way. */

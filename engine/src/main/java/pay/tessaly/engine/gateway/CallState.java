@@ -10,6 +10,7 @@ import pay.tessaly.money.saga.Outcome;
  * From                    On                                                       To
  * (first copy sent)                                                                Replayable
  * (taken over)                                                                     LookingUp
+ * LookingUp               proof that an inherited key is young, or unused          Replayable
  * Live                    an empty look-up that is vouched for                     Replayable, or OneCopyLeft if keys are short-lived
  * Live                    a rejection, a weaker profile, or OneCopyLeft's copy     LookingUp
  * Live                    our copy may have run, at a gateway that closes keys     Closing, in place of the rows above and the next two

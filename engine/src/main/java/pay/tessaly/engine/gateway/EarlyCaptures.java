@@ -14,7 +14,8 @@ import pay.tessaly.money.saga.OperationRef;
  *   <li>They leave only on a 200 to the authorization's first key. A hold from a search, a callback or a later key may
  *       have a twin, and the twin may be the one that commits.
  *   <li>A second key needs the gateway's own 500 on the first ({@link CallSafety}), which proves that none left.
- *   <li>A leader that inherited the authorization takes the captures' keys to be used, and as old as the order.
+ *   <li>A leader that inherited the authorization takes the captures' keys to be used, and as old as the order, unless
+ *       a {@link Briefing} says that the authorization was still unanswered.
  *   <li>A checkout that is undone before its captures open looks for them once its void has succeeded
  *       ({@link Checkout}). So is a hold that turns up after its key was given up ({@link SpareHold}).
  * </ol>
@@ -64,7 +65,7 @@ public final class EarlyCaptures {
     public Keys opened(Checkout checkout) {
         InFlightCall authorization =
                 dispatcher.find(new OperationRef(OperationRef.Kind.AUTHORIZATION, checkout.key(), "", 1));
-        if (authorization == null || authorization.origin == CallSafety.Origin.EARLIER_LEADER) {
+        if (authorization == null || authorization.mayHaveCapturesOfEarlierLeader()) {
             return Keys.MAY_BE_USED;
         }
         if (authorization.earlyCaptures.isEmpty()) {

@@ -26,6 +26,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** A gateway's Retry-After counts up to this, so that a payment still ends soon after the gateway is back. */
     private static final long MAX_RETRY_AFTER_MS = 5000;
 
+    /** An earlier leader gets this long, and up to half as long again, to pass an answer on. Nearly all come sooner. */
+    private static final long PASSING_ON_MS = 2000;
+
     /** How a call that is {@link Activity#SEARCHING} asks whether its operation exists. */
     private enum Inquiry {
         CANARY,
@@ -71,6 +74,12 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** The gateway has shown its operation. */
     private boolean shown;
 
+    /** See {@link Briefing.Copies#FIRST_UNDER_WAY}. */
+    private boolean isUnderWayElsewhere;
+
+    /** No earlier leader has had an answer with its operation while it led. */
+    private boolean wasUnanswered;
+
     private boolean idWasTooLong;
     private boolean over;
 
@@ -99,8 +108,20 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                 safety.bar(stoppedMs);
             }
             dispatcher.longProofs().resume(call.ref(), safety, stoppedMs);
+            if (origin == CallSafety.Origin.EARLIER_LEADER && isOfSale()) {
+                dispatcher.unusedUntilMs(call).ifPresent(this::wasUnusedUntil);
+            }
         }
         scheduler.opened(this);
+    }
+
+    /** A shopper waits for these two kinds. The others are few, and a copy of theirs would restart a proof that is being passed on. */
+    private boolean isOfSale() {
+        return kind == OperationRef.Kind.AUTHORIZATION || kind == OperationRef.Kind.CAPTURE;
+    }
+
+    private void wasUnusedUntil(long unusedMs) {
+        safety().wasUnusedUntil(unusedMs, scheduler.safeWindowMs());
     }
 
     private CallSafety newSafety(long lastSentMs, long ageMs, CallSafety.Origin origin) {
@@ -438,6 +459,12 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (over || shown) {
             return null;
         }
+        if (isOfSale() && dispatcher.level().atLeast(FeatureLevel.V0_5)) {
+            if (safety == null || (isUnderWayElsewhere && requests == 0)) {
+                return new Briefing.Note(
+                        ref(), isUntouched() ? Briefing.Copies.NONE : Briefing.Copies.FIRST_UNDER_WAY, null, 0);
+            }
+        }
         if (safety == null) {
             return requests == 0 && givesMoney() ? new Briefing.Note(ref(), Briefing.Copies.NONE, null, 0) : null;
         }
@@ -463,13 +490,31 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     void adopt(Briefing.Note note) {
-        if (origin == CallSafety.Origin.EARLIER_LEADER) {
-            safety().adopt(note, dispatcher.loop().nowMs());
+        if (origin != CallSafety.Origin.EARLIER_LEADER) {
+            return;
+        }
+        safety().adopt(note, dispatcher.loop().nowMs());
+        isUnderWayElsewhere |= note.copies() == Briefing.Copies.FIRST_UNDER_WAY;
+        wasUnanswered |= isUnderWayElsewhere || note.copies().rulesOutAll();
+        if (requests > 0 || !isOfSale()) {
+            return;
+        }
+        if (note.copies() == Briefing.Copies.NONE) {
+            wasUnusedUntil(dispatcher.loop().nowMs());
+            hurry();
+        } else if (isUnderWayElsewhere && activity == Activity.PAUSED) {
+            dispatcher.pauses().remove(this, pauseEndMs);
+            startAfter(PASSING_ON_MS + dispatcher.loop().random().nextLong(PASSING_ON_MS / 2));
         }
     }
 
+    /** For an authorization. */
+    boolean mayHaveCapturesOfEarlierLeader() {
+        return origin == CallSafety.Origin.EARLIER_LEADER && !wasUnanswered;
+    }
+
     boolean mayHaveRunTwice() {
-        return safety != null && safety.mayHaveRunTwice();
+        return safety != null && safety.mayHaveRunTwice() && !(isUnderWayElsewhere && requests == 0);
     }
 
     /** Whether nobody has used its key: it was opened in this term as leader, and has made no request. */

@@ -68,7 +68,7 @@ final class KeyUse {
     /** Takes the last leader's word. */
     void hear(Copies copies, long nowMs) {
         others = switch (copies) {
-            case MAY_HAVE_RUN -> others;
+            case MAY_HAVE_RUN, FIRST_UNDER_WAY -> others;
             case NONE_OF_OURS, ONLY_MARKED -> others == Others.EARLIER_LEADER ? Others.NONE_OF_THIS_CLUSTER : others;
             case NONE, ALL_REJECTED -> Others.NOBODY;
         };

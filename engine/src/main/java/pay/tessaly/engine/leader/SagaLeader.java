@@ -71,6 +71,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         dispatcher = new CallDispatcher(
                 context.gateways(),
                 context.feed(),
+                context.keyAges(),
                 reactor.loop(),
                 leader,
                 sagas::level,
@@ -191,6 +192,12 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 dispatcher.briefings().take(refusal, calls.followsLostCluster());
                 reply.accept(OK);
             }
+            // A recovery holds calls back from the dispatcher.
+            case Instruction.DateCalls() ->
+                reply.accept(
+                        recovery == null
+                                ? Answer.ok(out -> out.number(dispatcher.latestDateMs()))
+                                : Answer.unavailable("the cluster was restored"));
             case Instruction.Trace(String key, String traceId) -> {
                 context.meters().log().trace(key, traceId);
                 reply.accept(OK);

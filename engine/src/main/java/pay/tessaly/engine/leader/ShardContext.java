@@ -5,6 +5,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateways;
+import pay.tessaly.engine.gateway.KeyAges;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.engine.metrics.Meters;
 
@@ -19,6 +20,7 @@ public record ShardContext(
         ShardHistory history,
         Gateways gateways,
         ShardFeed feed,
+        KeyAges keyAges,
         AtomicInteger lastAnswers) {
     public Meters meters() {
         return gateways.meters();

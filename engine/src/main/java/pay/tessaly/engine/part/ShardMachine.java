@@ -5,9 +5,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.engine.gateway.KeyAges;
 import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.Reply;
@@ -16,10 +18,12 @@ import pay.tessaly.money.saga.Reply;
 public final class ShardMachine implements StateMachine {
     private final ShardState state;
     private final Function<Leader, ShardLeader> leaders;
+    private final KeyAges keyAges;
     private Consumer<Effect> carryOut = _ -> {};
 
-    public ShardMachine(ShardState state, Function<Leader, ShardLeader> leaders) {
+    public ShardMachine(ShardState state, KeyAges keyAges, Function<Leader, ShardLeader> leaders) {
         this.state = state;
+        this.keyAges = keyAges;
         this.leaders = leaders;
     }
 
@@ -33,6 +37,13 @@ public final class ShardMachine implements StateMachine {
         state.effects().drain(carryOut);
         if (result != null) {
             reply.writeReply(result);
+        }
+    }
+
+    @Override
+    public void tick() {
+        if (state.level().atLeast(FeatureLevel.V0_5)) {
+            keyAges.refresh();
         }
     }
 

@@ -36,6 +36,9 @@ public sealed interface Instruction extends Encodable {
     /** From an earlier leader of the call. */
     record Refused(Briefing.Refusal refusal) implements Instruction {}
 
+    /** Gives the latest date on any call that this leader has taken on: see {@link pay.tessaly.engine.gateway.KeyAges}. Since V0_5. */
+    record DateCalls() implements Instruction {}
+
     /** A step of a backup. */
     record Cut(BarrierQuery query) implements Instruction {}
 
@@ -61,6 +64,7 @@ public sealed interface Instruction extends Encodable {
             case Settle(ManualSettlement asked) -> asked.write(out.number(51));
             case Brief(Briefing briefing) -> briefing.write(out.number(52));
             case Refused(Briefing.Refusal refusal) -> refusal.write(out.number(53));
+            case DateCalls() -> out.number(59);
         }
     }
 
@@ -75,6 +79,7 @@ public sealed interface Instruction extends Encodable {
             case 51 -> new Settle(ManualSettlement.read(in));
             case 52 -> new Brief(Briefing.read(in));
             case 53 -> new Refused(Briefing.Refusal.read(in));
+            case 59 -> new DateCalls();
             default -> null;
         };
     }

@@ -57,7 +57,11 @@ public final class Subjects {
             case Instruction.Trace trace -> trace.key();
             case Instruction.Settle settle -> settle.asked().ref().owner();
             case Instruction.Refused refused -> refused.refusal().ref().owner();
-            case Instruction.Cut _, Instruction.Brief _, Instruction.OfRecovery _, Instruction.Verify _ -> null;
+            case Instruction.Cut _,
+                    Instruction.DateCalls _,
+                    Instruction.Brief _,
+                    Instruction.OfRecovery _,
+                    Instruction.Verify _ -> null;
         };
     }
 }

@@ -153,6 +153,7 @@ class GatewaySchedulerTest {
         var dispatcher = new CallDispatcher(
                 new Gateways(() -> roster, schedulers, meters),
                 new ShardFeed(new References("test")),
+                new KeyAges(loop, _ -> {}),
                 loop,
                 new TestLeader(),
                 () -> FeatureLevel.LATEST,

@@ -25,6 +25,8 @@ public record PeriodFigures(Period period, Map<Column, Double> values) {
         WRITES_IN_DOUBT("in doubt"),
         ADDED_P50_MS("added p50"),
         ADDED_P99_MS("p99"),
+        /** Of the checkouts that were submitted in the period, where the last two are of those that ended in it. */
+        ADDED_TO_NEW_P99_MS("to new"),
         COMPLETION_P50_MS("completed p50"),
         COMPLETION_P99_MS("p99");
 
@@ -50,6 +52,8 @@ public record PeriodFigures(Period period, Map<Column, Double> values) {
         values.put(Column.WRITES_IN_DOUBT, (double) history.writes().inDoubt(window));
         values.put(Column.ADDED_P50_MS, added.percentileMs(50));
         values.put(Column.ADDED_P99_MS, added.percentileMs(99));
+        values.put(
+                Column.ADDED_TO_NEW_P99_MS, outcomes.overhead(window, List.of()).percentileMs(99));
         values.put(Column.COMPLETION_P50_MS, completion.percentileMs(50));
         values.put(Column.COMPLETION_P99_MS, completion.percentileMs(99));
         return new PeriodFigures(period, values);

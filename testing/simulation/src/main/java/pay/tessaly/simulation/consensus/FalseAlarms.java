@@ -57,7 +57,9 @@ public final class FalseAlarms implements Scenario {
                 long delayMs = time.between(100, 1200);
                 world.machines().forEach(machine -> machine.delayLogWrites(delayMs));
             }
-            case STARVED_HOSTS -> eachSecond(() -> time.afterMs(time.between(100, 400), world.anyMachine().freeze()));
+            case STARVED_HOSTS ->
+                eachSecond(() ->
+                        time.afterMs(time.between(100, 400), world.anyMachine().freeze()));
             case RESETTING_PROXY -> eachSecond(() -> world.machines().forEach(Machine::resetConnections));
         }
     }
@@ -71,7 +73,8 @@ public final class FalseAlarms implements Scenario {
 
     @Override
     public void heal() {
-        long replicas = (long) world.shape().replicas() * world.placement().orElseThrow().shards().size();
+        long replicas = (long) world.shape().replicas()
+                * world.placement().orElseThrow().shards().size();
         long terms = Math.ceilDiv(Leaders.sumOfTerms(world) - termsBefore, replicas);
         time.count("%s, with %d elections a shard".formatted(cause, terms), 1);
         Violation.unless(terms <= cause.mostTermsAShard, "%s brought %d elections a shard", cause, terms);

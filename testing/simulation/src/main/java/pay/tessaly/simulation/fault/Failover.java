@@ -66,8 +66,15 @@ public final class Failover implements Scenario {
         for (Shard shard : world.placement().orElseThrow().shards()) {
             int seat = shard.replicaIdOf(victim.name());
             for (Machine machine : world.machines()) {
-                if (seat != Shard.NO_REPLICA_ID && machine != victim && shard.replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID) {
-                    Violation.unless(machine.node().view().liveLeader(shard.id()) != seat, "%s still follows %s after %d ms", machine, victim, noticedWithinMs);
+                if (seat != Shard.NO_REPLICA_ID
+                        && machine != victim
+                        && shard.replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID) {
+                    Violation.unless(
+                            machine.node().view().liveLeader(shard.id()) != seat,
+                            "%s still follows %s after %d ms",
+                            machine,
+                            victim,
+                            noticedWithinMs);
                 }
             }
         }

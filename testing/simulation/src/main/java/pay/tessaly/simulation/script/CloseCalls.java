@@ -43,8 +43,8 @@ public final class CloseCalls implements Scenario {
                 this::voteFromALostDisk,
                 this::restartInALease,
                 this::leaseKnownOnlyToAVoter,
-this::leaveAfterAnEarlyElection,
-this::lateHandOver,
+                this::leaveAfterAnEarlyElection,
+                this::lateHandOver,
                 this::lateAnswers);
         stage.settle();
         world.time().any(scripts).run();
@@ -140,7 +140,8 @@ this::lateHandOver,
     private void leaveAfterAnEarlyElection() {
         Machine leader = stage.leader();
         Machine successor = stage.anyBut(leader);
-        stage.letThrough(message -> !message.involves(leader) && (message.kind() != PRE_VOTE || message.from() == successor));
+        stage.letThrough(
+                message -> !message.involves(leader) && (message.kind() != PRE_VOTE || message.from() == successor));
         leader.resetConnections();
         successor.node().leave();
         stage.passMs(ELECTION_MS);

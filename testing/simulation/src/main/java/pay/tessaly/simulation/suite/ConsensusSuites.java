@@ -1,20 +1,20 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.simulation.script.CloseCalls;
-import pay.tessaly.simulation.consensus.FalseAlarms;
 import static pay.tessaly.simulation.suite.Suites.payments;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.consensus.DeadPeer;
+import pay.tessaly.simulation.consensus.FalseAlarms;
 import pay.tessaly.simulation.consensus.OneFailing;
 import pay.tessaly.simulation.consensus.Overload;
 import pay.tessaly.simulation.consensus.SlowDisks;
 import pay.tessaly.simulation.consensus.TwoLost;
 import pay.tessaly.simulation.fault.LeaderBugs;
 import pay.tessaly.simulation.script.Absences;
+import pay.tessaly.simulation.script.CloseCalls;
 import pay.tessaly.simulation.script.CutMoves;
 import pay.tessaly.simulation.script.OldDisks;
 import pay.tessaly.simulation.suite.Suites.Listed;
@@ -42,8 +42,19 @@ public final class ConsensusSuites {
                 new Listed(
                         new Suite("leader-bugs", Shape::small, world -> payments(world, 150, new LeaderBugs(world))),
                         20),
-                new Listed(new Suite("false-alarms", FalseAlarms::shape, world -> payments(world, 400, new FalseAlarms(world))), 12),
-                new Listed(new Suite("close-calls-0.4", time -> oneShard(threeNodes(time)), world -> List.of(new CloseCalls(world), new ReplicasAgree(world)), FeatureLevel.V0_4), 20),
+                new Listed(
+                        new Suite(
+                                "false-alarms",
+                                FalseAlarms::shape,
+                                world -> payments(world, 400, new FalseAlarms(world))),
+                        12),
+                new Listed(
+                        new Suite(
+                                "close-calls-0.4",
+                                time -> oneShard(threeNodes(time)),
+                                world -> List.of(new CloseCalls(world), new ReplicasAgree(world)),
+                                FeatureLevel.V0_4),
+                        20),
                 new Listed(new Suite("dead-peer", ConsensusSuites::threeNodes, ConsensusSuites::deadPeer), 20),
                 new Listed(
                         new Suite(
