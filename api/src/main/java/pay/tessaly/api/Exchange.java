@@ -39,6 +39,9 @@ public final class Exchange {
     private static final Pattern TRACE_PARENT =
             Pattern.compile("(?!ff)[0-9a-f]{2}-((?!0{32})[0-9a-f]{32})-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}(-.*)?");
 
+    private static final Answer AT_CAPACITY = Answer.overloaded(Answer.AT_CAPACITY);
+    private static final Response AT_CAPACITY_RESPONSE = Problem.of(AT_CAPACITY).toResponse();
+
     private final Reactor reactor;
     private final Consumer<Response> respond;
     private final Target target;
@@ -167,14 +170,19 @@ public final class Exchange {
         }
     }
 
-    /** Refuses the request if the cluster has no time for it. For new work, before any effort is spent on it. */
-    public void requireRoomAt(Shard shard) {
+    /**
+     * For new work, before any effort is spent on it. If the cluster has no time for it, this answers 429 and returns false.
+     * It throws nothing, since under overload most requests end here.
+     */
+    public boolean admitAt(Shard shard) {
         PendingWrites queue =
                 admission.queueOf(shard.id(), placement().shards(shard.kind()).size(), startedMs);
-        if (!queue.admits(startedMs)) {
-            throw Problem.of(Answer.overloaded(Answer.AT_CAPACITY));
+        boolean hasRoom = queue.admits(startedMs);
+        if (!hasRoom) {
+            refuse(Problem.of(AT_CAPACITY), AT_CAPACITY_RESPONSE);
         }
         newWork = queue;
+        return hasRoom;
     }
 
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
@@ -346,6 +354,13 @@ public final class Exchange {
         }
     }
 
+    private void refuse(Problem problem, Response response) {
+        if (!answered) {
+            log.refused(this, route, problem);
+        }
+        respond(response);
+    }
+
     /** Like {@link #run}, from another reactor. */
     public void resume(Runnable step) {
         reactor.loop().execute(() -> run(step));
@@ -356,10 +371,7 @@ public final class Exchange {
         try {
             step.run();
         } catch (Problem problem) {
-            if (!answered) {
-                log.refused(this, route, problem);
-            }
-            respond(problem.toResponse());
+            refuse(problem, problem.toResponse());
         } catch (RuntimeException bug) {
             log.failed(this, route, bug);
             respond(new Problem(500, "internal_error", "the node's log has the cause").toResponse());

@@ -25,7 +25,9 @@ public final class LegRoutes {
     private static void capture(Exchange exchange) {
         String seller = exchange.id(5, "seller");
         SagaCall<Checkout> call = about(exchange, seller);
-        call.requireRoom();
+        if (!call.admit()) {
+            return;
+        }
         LegTerms terms = exchange.request().body().length == 0 ? LegTerms.WHOLE : terms(exchange.body(TERMS));
         call.write(new CheckoutCommand.CaptureLeg(exchange.target().segment(3), seller, terms));
     }

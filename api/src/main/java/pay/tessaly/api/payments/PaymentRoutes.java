@@ -83,7 +83,9 @@ public final class PaymentRoutes {
 
     private static void submit(Exchange exchange, ResentPayments resent) {
         SagaCall<Checkout> call = checkout(exchange);
-        call.requireRoom();
+        if (!call.admit()) {
+            return;
+        }
         Fields body = exchange.body(ORDER_FIELDS);
         Order plain = order(exchange, body);
         List<PaymentMethod> methods = GatewayJson.methods(exchange, body);
@@ -134,8 +136,8 @@ public final class PaymentRoutes {
 
     private static void signal(Exchange exchange, CheckoutCommand.Action action) {
         SagaCall<Checkout> call = checkout(exchange);
-        if (action == CheckoutCommand.Action.CAPTURE) {
-            call.requireRoom();
+        if (action == CheckoutCommand.Action.CAPTURE && !call.admit()) {
+            return;
         }
         call.write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
     }

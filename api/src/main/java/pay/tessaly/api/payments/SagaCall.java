@@ -99,8 +99,9 @@ final class SagaCall<S extends Saga> {
         return stopsAtChallenge && !Query.Until.AUTHORIZED.test(saga) ? Query.Until.ACTION : until;
     }
 
-    void requireRoom() {
-        exchange.requireRoomAt(shard);
+    /** See {@link Exchange#admitAt}. */
+    boolean admit() {
+        return exchange.admitAt(shard);
     }
 
     /** See {@link RulesForNew}. */
