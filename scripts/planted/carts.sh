@@ -27,5 +27,5 @@ plant lost-refund-all-card carts-restore checkout/RefundTerms 'card + (parts.mat
 
 # Who did what.
 plant transfer-unaudited carts saga/Sagas 'effects.accepted(transfer.act());' ''
-plant audit-page-skips carts access/AuditFeed 'lines.isEmpty() || lines.getLast().end() == ends[shard]' true
+plant audit-page-skips carts finance/AuditFeed 'lines.isEmpty() || lines.getLast().end() == ends[shard]' true
 plant summary-card-gross carts journal/Turnover '!entry.funding().isEmpty()' false

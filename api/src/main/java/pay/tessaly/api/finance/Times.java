@@ -23,7 +23,7 @@ public final class Times {
     }
 
     /** The period between the request's {@code from} and {@code to}. Either may be left out. */
-    public static Span period(Target target) {
+    static Span period(Target target) {
         return period(target, ZoneOffset.UTC);
     }
 

@@ -1,4 +1,4 @@
-package pay.tessaly.api.access;
+package pay.tessaly.api.finance;
 
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +11,6 @@ import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Target;
-import pay.tessaly.api.finance.Times;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.part.AuditLog;
