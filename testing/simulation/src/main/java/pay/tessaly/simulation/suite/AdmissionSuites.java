@@ -4,12 +4,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.admission.Contention;
+import pay.tessaly.simulation.admission.Flood;
 import pay.tessaly.simulation.admission.LongOutage;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 
-/** One suite for each story of {@link Contention}. */
+/** One suite for each story of {@link Contention}, and the other overloads. */
 public final class AdmissionSuites {
     private AdmissionSuites() {}
 
@@ -23,6 +24,9 @@ public final class AdmissionSuites {
                 listed("stray-refusals", Contention::strayRefusals, 3),
                 listed("pending-payouts", Contention::pendingPayouts, 2),
                 listed("brownout", Contention::brownout, 2),
+                new Suites.Listed(
+                        new Suite("flood", time -> shape(time).withShards(8, 1), world -> List.of(new Flood(world))),
+                        3),
                 new Suites.Listed(
                         new Suite("long-outages", LongOutage::shape, world -> List.of(new LongOutage(world))),
                         LongOutage.Part.values().length));

@@ -3,7 +3,9 @@ package pay.tessaly.simulation.world;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -49,6 +51,9 @@ public final class Machine {
     private MemoryDisk disk;
     private NodeProcess process;
     private @Nullable Server server;
+    /** The running server's, by reactor. */
+    private final Map<Integer, Handler> handlers = new HashMap<>();
+
     private @Nullable List<Runnable> heldTimers;
     private FeatureLevel build;
     private long wallErrorMs;
@@ -154,6 +159,7 @@ public final class Machine {
                 }));
         started.run(() -> {
             LossConsent consent = new LossConsent(name());
+            handlers.clear();
             server = new Server(
                     config(consent),
                     host,
@@ -352,7 +358,7 @@ public final class Machine {
     void handle(Request request, Consumer<Response> respond) {
         if (isUp()) {
             int reactor = time.random().nextInt(loops.size());
-            Handler handler = requireNonNull(server).handler(reactor);
+            Handler handler = handlers.computeIfAbsent(reactor, requireNonNull(server)::handler);
             deliverHttp(loops.get(reactor), () -> handler.handle(request, respond));
         } else {
             respond.accept(Response.NO_ANSWER);
