@@ -7,7 +7,7 @@ import pay.tessaly.engine.gateway.Settlements;
 /**
  * Finds out when a feed had no rows after a given one. A short page doesn't prove that, since a proxy or an adapter can cut every page between
  * two rows. So it takes two short pages, and a probe: a request for one row alone, which has nothing to cut short, must find that row missing.
- * A probe counts only if the gateway then still gives a row that it gave before, which an adapter that serves only the header doesn't.
+ * A probe counts only if the gateway gives a known row both before and after it, which an adapter that serves only the header doesn't.
  */
 final class FeedEnds {
     private static final int KEPT = 256;
@@ -23,6 +23,9 @@ final class FeedEnds {
     private final ArrayDeque<End> probed = new ArrayDeque<>();
 
     private boolean isProbing;
+
+/** Without it, an outage that ends between a probe and the request for the known row would go unseen. */
+private boolean gaveKnownRow = true;
 
     /** How far ahead the last probe had to go. A busy feed grows while it is probed, so each that finds its row is followed by one twice as far. */
     private long lastStride;
@@ -79,11 +82,13 @@ final class FeedEnds {
     }
 
     private void confirm(End end, long knownSeq) {
+boolean gaveItBefore = gaveKnownRow;
+gaveKnownRow = false;
         feed.probe(
                 knownSeq,
                 isThere -> {
-                    if (isThere) {
-                        keep(probed, end);
+                    gaveKnownRow = isThere;
+if (isThere && gaveItBefore) { keep(probed, end);
                     }
                     finish(isThere ? "" : "it no longer gives row " + knownSeq);
                 },

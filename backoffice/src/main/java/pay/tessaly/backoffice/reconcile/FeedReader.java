@@ -119,6 +119,8 @@ final class FeedReader {
     /** The id of an operation that the feed has had a row for, or empty. */
     private String witness = "";
 
+private String witnessFeed = "";
+
     private long lastMarkMs;
     private long identifiedMs;
     private long identifyDueMs = Long.MIN_VALUE;
@@ -174,7 +176,8 @@ final class FeedReader {
             return from;
         }
         Position[] reached = {from.feed().equals(feed) ? from : Position.atStartOf(feed)};
-        if (reached[0].seq() == 0 && !from.feed().equals(feed)) {
+        if (reached[0].witness().isEmpty() && !witness.isEmpty() && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
+reached[0] = reached[0].with(witness);
             atPageEnd.accept(reached[0]);
         }
         visit(reached[0].seq(), nowMs, () -> true, chunk -> {
@@ -219,9 +222,10 @@ final class FeedReader {
         readMark(nowMs, false);
     }
 
-    /** Takes the mark that an earlier reader has seen. */
-    void recall(String mark) {
-        witness = mark;
+    /** Takes what an earlier reader has saved. */
+void recall(Position saved) {
+witnessFeed = saved.feed();
+witness = saved.witness();
     }
 
     /**
@@ -270,7 +274,9 @@ final class FeedReader {
             }
             forgetPages();
         }
-        feed = first;
+        witness = first.equals(witnessFeed) ? witness : "";
+witnessFeed = first;
+feed = first;
         identifiedMs = isRepeated ? markedMs : identifiedMs;
         identifyDueMs = nowMs + (first.isEmpty() ? POLL_MS : IDENTIFY_MS);
         if (first.isEmpty()) {

@@ -20,7 +20,7 @@ final class PositionKeeper {
         this.save = save;
         this.saved = saved;
         atPageEnd = saved;
-        reader.recall(saved.feed());
+        reader.recall(saved);
     }
 
     /** As far as the feed has been read. */

@@ -179,7 +179,7 @@ public final class OutboxRelay {
 
     /** The answer to an earlier batch may name releases, so a later one can't stand in for it. */
     private boolean skipsRefund(int ledgerShard, long after) {
-        return after > postedUpTo[ledgerShard] && outbox.holds(PendingFunds::isOfRefund);
+        return after > postedUpTo[ledgerShard] && outbox.holdsKind(ledgerShard, PendingFunds::isOfRefund);
     }
 
     void dropPosted() {

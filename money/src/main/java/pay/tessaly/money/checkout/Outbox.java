@@ -96,7 +96,12 @@ public final class Outbox implements Encodable {
                 .anyMatch(queue -> queue.entries.stream().map(Owed::entry).anyMatch(which));
     }
 
-    public long acknowledged(int ledgerShard) {
+    /** It decodes no entry. */
+public boolean holdsKind(int ledgerShard, Predicate<EntryKind> which) {
+return queues.get(ledgerShard).entries.stream().anyMatch(owed -> which.test(owed.kind));
+}
+
+public long acknowledged(int ledgerShard) {
         return queues.get(ledgerShard).acknowledged;
     }
 

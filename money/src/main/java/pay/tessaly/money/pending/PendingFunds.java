@@ -154,19 +154,19 @@ public final class PendingFunds implements Encodable {
 
     /** The releases whose events must come before those of the refunds that these entries belong to. */
     public List<Funds> untoldBefore(List<Entry> entries) {
-        return untold.isEmpty()
-                ? List.of()
-                : entries.stream()
-                        .filter(PendingFunds::isOfRefund)
-                        .map(entry -> findUntold(entry.checkout(), entry.seller()))
-                        .filter(Objects::nonNull)
-                        .distinct()
-                        .toList();
+        List<Funds> released = new ArrayList<>();
+for (Entry entry : entries) {
+Funds funds = isOfRefund(entry.kind()) ? findUntold(entry.checkout(), entry.seller()) : null;
+if (funds != null && !released.contains(funds)) {
+released.add(funds);
+}
+}
+return released;
     }
 
-    public static boolean isOfRefund(Entry entry) {
-        return entry.kind() == EntryKind.REFUND_PAID || entry.kind() == EntryKind.REFUND_FAILED;
-    }
+    public static boolean isOfRefund(EntryKind kind) {
+return kind == EntryKind.REFUND_PAID || kind == EntryKind.REFUND_FAILED;
+}
 
     /** The funds, followed by a flag only if their release may lack its event. */
     public Encodable show(Funds funds) {
