@@ -24,8 +24,8 @@ final class FeedEnds {
 
     private boolean isProbing;
 
-/** Without it, an outage that ends between a probe and the request for the known row would go unseen. */
-private boolean gaveKnownRow = true;
+    /** Without it, an outage that ends between a probe and the request for the known row would go unseen. */
+    private boolean gaveKnownRow = true;
 
     /** How far ahead the last probe had to go. A busy feed grows while it is probed, so each that finds its row is followed by one twice as far. */
     private long lastStride;
@@ -82,13 +82,14 @@ private boolean gaveKnownRow = true;
     }
 
     private void confirm(End end, long knownSeq) {
-boolean gaveItBefore = gaveKnownRow;
-gaveKnownRow = false;
+        boolean gaveItBefore = gaveKnownRow;
+        gaveKnownRow = false;
         feed.probe(
                 knownSeq,
                 isThere -> {
                     gaveKnownRow = isThere;
-if (isThere && gaveItBefore) { keep(probed, end);
+                    if (isThere && gaveItBefore) {
+                        keep(probed, end);
                     }
                     finish(isThere ? "" : "it no longer gives row " + knownSeq);
                 },

@@ -119,7 +119,7 @@ final class FeedReader {
     /** The id of an operation that the feed has had a row for, or empty. */
     private String witness = "";
 
-private String witnessFeed = "";
+    private String witnessFeed = "";
 
     private long lastMarkMs;
     private long identifiedMs;
@@ -176,8 +176,10 @@ private String witnessFeed = "";
             return from;
         }
         Position[] reached = {from.feed().equals(feed) ? from : Position.atStartOf(feed)};
-        if (reached[0].witness().isEmpty() && !witness.isEmpty() && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
-reached[0] = reached[0].with(witness);
+        if (reached[0].witness().isEmpty()
+                && !witness.isEmpty()
+                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
+            reached[0] = reached[0].with(witness);
             atPageEnd.accept(reached[0]);
         }
         visit(reached[0].seq(), nowMs, () -> true, chunk -> {
@@ -223,9 +225,9 @@ reached[0] = reached[0].with(witness);
     }
 
     /** Takes what an earlier reader has saved. */
-void recall(Position saved) {
-witnessFeed = saved.feed();
-witness = saved.witness();
+    void recall(Position saved) {
+        witnessFeed = saved.feed();
+        witness = saved.witness();
     }
 
     /**
@@ -275,8 +277,8 @@ witness = saved.witness();
             forgetPages();
         }
         witness = first.equals(witnessFeed) ? witness : "";
-witnessFeed = first;
-feed = first;
+        witnessFeed = first;
+        feed = first;
         identifiedMs = isRepeated ? markedMs : identifiedMs;
         identifyDueMs = nowMs + (first.isEmpty() ? POLL_MS : IDENTIFY_MS);
         if (first.isEmpty()) {

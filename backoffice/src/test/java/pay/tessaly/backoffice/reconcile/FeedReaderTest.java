@@ -261,23 +261,27 @@ class FeedReaderTest {
     }
 
     /** Ten rows come while the adapter serves only the header, which it stops doing at each request of a poll in turn. */
-@ParameterizedTest
-@ValueSource(ints = {30, 31, 32})
-void anOutageThatEndsWithinAPollShowsNoEarlyEnd(int emptyAnswers) {
-int[] left = {emptyAnswers};
-FeedReader reader = readerOf((afterSeq, limit, then, _) -> then.accept(LongStream.rangeClosed(afterSeq + 1, loop.nowMs < 5000 ? 10 : left[0]-- > 0 ? 0 : 20)
- .limit(limit).mapToObj(seq -> row(seq).next()).iterator()));
+    @ParameterizedTest
+    @ValueSource(ints = {30, 31, 32})
+    void anOutageThatEndsWithinAPollShowsNoEarlyEnd(int emptyAnswers) {
+        int[] left = {emptyAnswers};
+        FeedReader reader = readerOf((afterSeq, limit, then, _) ->
+                then.accept(LongStream.rangeClosed(afterSeq + 1, loop.nowMs < 5000 ? 10 : left[0]-- > 0 ? 0 : 20)
+                        .limit(limit)
+                        .mapToObj(seq -> row(seq).next())
+                        .iterator()));
 
-for (; loop.nowMs < 30_000; loop.nowMs += 100) {
-FeedSlice slice = reader.slice(0, 0);
-if (slice.lastSeq() == 10 && slice.endAgeMs() != FeedSlice.NOT_AT_END) {
-assertThat(loop.nowMs - slice.endAgeMs()).isLessThan(5000);
-}
-}
-assertThat(reader.slice(0, 0).lastSeq()).isEqualTo(20);
-}
+        for (; loop.nowMs < 30_000; loop.nowMs += 100) {
+            FeedSlice slice = reader.slice(0, 0);
+            if (slice.lastSeq() == 10 && slice.endAgeMs() != FeedSlice.NOT_AT_END) {
+                assertThat(loop.nowMs - slice.endAgeMs()).isLessThan(5000);
+            }
+        }
+        assertThat(reader.slice(0, 0).lastSeq()).isEqualTo(20);
+    }
 
-@Test void aPageOfLongTextsReachesAShardInPieces() {
+    @Test
+    void aPageOfLongTextsReachesAShardInPieces() {
         var wordy = new Movement("op", Movement.Type.UNKNOWN, "", 0, "", "x".repeat(1000));
         FeedReader reader = readerOf((afterSeq, _, then, _) -> then.accept(LongStream.rangeClosed(afterSeq + 1, 9000)
                 .mapToObj(seq -> new Settlements.Row(seq, wordy, ""))

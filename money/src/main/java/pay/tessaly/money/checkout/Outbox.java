@@ -97,11 +97,11 @@ public final class Outbox implements Encodable {
     }
 
     /** It decodes no entry. */
-public boolean holdsKind(int ledgerShard, Predicate<EntryKind> which) {
-return queues.get(ledgerShard).entries.stream().anyMatch(owed -> which.test(owed.kind));
-}
+    public boolean holdsKind(int ledgerShard, Predicate<EntryKind> which) {
+        return queues.get(ledgerShard).entries.stream().anyMatch(owed -> which.test(owed.kind));
+    }
 
-public long acknowledged(int ledgerShard) {
+    public long acknowledged(int ledgerShard) {
         return queues.get(ledgerShard).acknowledged;
     }
 

@@ -2,7 +2,6 @@ package pay.tessaly.money.pending;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -155,18 +154,18 @@ public final class PendingFunds implements Encodable {
     /** The releases whose events must come before those of the refunds that these entries belong to. */
     public List<Funds> untoldBefore(List<Entry> entries) {
         List<Funds> released = new ArrayList<>();
-for (Entry entry : entries) {
-Funds funds = isOfRefund(entry.kind()) ? findUntold(entry.checkout(), entry.seller()) : null;
-if (funds != null && !released.contains(funds)) {
-released.add(funds);
-}
-}
-return released;
+        for (Entry entry : entries) {
+            Funds funds = isOfRefund(entry.kind()) ? findUntold(entry.checkout(), entry.seller()) : null;
+            if (funds != null && !released.contains(funds)) {
+                released.add(funds);
+            }
+        }
+        return released;
     }
 
     public static boolean isOfRefund(EntryKind kind) {
-return kind == EntryKind.REFUND_PAID || kind == EntryKind.REFUND_FAILED;
-}
+        return kind == EntryKind.REFUND_PAID || kind == EntryKind.REFUND_FAILED;
+    }
 
     /** The funds, followed by a flag only if their release may lack its event. */
     public Encodable show(Funds funds) {

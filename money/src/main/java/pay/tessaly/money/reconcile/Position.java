@@ -11,15 +11,16 @@ import pay.tessaly.base.Encoder;
  * @param witness the id of one of the cluster's operations that has a row, which the first needn't be. It is empty below V0_5
  */
 public record Position(String feed, long seq, Sums net, String witness) implements Encodable {
-/** It is no row's seq. */
-private static final long WITNESS_FOLLOWS = -1;
+    /** It is no row's seq. */
+    private static final long WITNESS_FOLLOWS = -1;
 
     public static Position atStartOf(String feed) {
-        return new Position(feed, 0, new Sums(), ""); }
+        return new Position(feed, 0, new Sums(), "");
+    }
 
-public Position with(String operation) {
-return new Position(feed, seq, net, operation);
-}
+    public Position with(String operation) {
+        return new Position(feed, seq, net, operation);
+    }
 
     /** This one with the rows up to a later one. */
     public Position plus(long lastSeq, Sums rows) {
@@ -32,16 +33,16 @@ return new Position(feed, seq, net, operation);
     @Override
     public void write(Encoder out) {
         out.text(feed);
-if (!witness.isEmpty()) {
-out.number(WITNESS_FOLLOWS).text(witness);
-}
-net.write(out.number(seq));
+        if (!witness.isEmpty()) {
+            out.number(WITNESS_FOLLOWS).text(witness);
+        }
+        net.write(out.number(seq));
     }
 
     public static Position read(Decoder in) {
         String feed = in.text();
-long first = in.number();
-String witness = first == WITNESS_FOLLOWS ? in.text() : "";
-return new Position(feed, first == WITNESS_FOLLOWS ? in.number() : first, Sums.read(in), witness);
+        long first = in.number();
+        String witness = first == WITNESS_FOLLOWS ? in.text() : "";
+        return new Position(feed, first == WITNESS_FOLLOWS ? in.number() : first, Sums.read(in), witness);
     }
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.money.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -44,7 +45,11 @@ class FundsRecordsTest {
         sell(ID, SELLER, "USD");
         releaseDue();
 
-        desk.records.values().removeIf(kept -> kept.kind() == Stored.DAY_TOTALS);
+        desk.records
+                .values()
+                .removeIf(kept -> kept.kind() == Stored.DAY_TOTALS
+                        || kept.kind() == Stored.QUARTER_HOUR
+                        || kept.kind() == Stored.STANDING);
         assertThat(desk.records).hasSize(3);
         assertThat(desk.records.values().stream()
                         .mapToInt(kept -> FRAME_BYTES + kept.key().length() + kept.bytes().length)
@@ -97,7 +102,7 @@ class FundsRecordsTest {
         desk.ledger().upgrade(FeatureLevel.V0_5);
         sell(ID, SELLER, "USD");
         desk.records.compute(
-                desk.records.firstKey(),
+                requireNonNull(desk.find(new LegId(ID, SELLER).key('<'))).position(),
                 (_, sale) -> new Desk.Kept(sale.kind(), new LegId("other", SELLER).key('<'), sale.bytes()));
 
         assertThat(faults()).containsExactly("the head of the chain doesn't match the entries");
