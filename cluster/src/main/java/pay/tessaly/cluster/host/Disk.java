@@ -14,11 +14,6 @@ public interface Disk {
     /** Opens a file, making it if it is missing. Its name is durable on return. */
     File open(String name);
 
-    /** Like {@link #open}, for a file that is written once from its start on. A write may zero the rest of its last block. */
-    default File openForAppends(String name) {
-        return open(name);
-    }
-
     /** The whole of a file, or null if there is none. */
     byte @Nullable [] read(String name);
 

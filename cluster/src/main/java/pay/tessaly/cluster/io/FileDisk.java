@@ -105,40 +105,6 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public File openForAppends(String name) {
-        open(name).close();
-        Path path = root.resolve(name);
-        return new DirectFile(path, io(() -> FileChannel.open(path, StandardOpenOption.WRITE, com.sun.nio.file.ExtendedOpenOption.DIRECT)));
-    }
-
-    /** Writes whole blocks, past the page cache. */
-    private final class DirectFile extends OpenFile {
-        private static final int BLOCK_BYTES = 4096;
-        private static final byte[] ZEROS = new byte[BLOCK_BYTES];
-
-        /** Starts with what the last block holds so far. */
-        private final ByteBuffer blocks = ByteBuffer.allocateDirect(MAX_WRITE_BYTES + 3 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
-
-        DirectFile(Path path, FileChannel channel) {
-            super(path, channel);
-        }
-
-        @Override
-        public void write(long position, byte[] bytes, int length) {
-            for (int from = 0; from < length; from += MAX_WRITE_BYTES) {
-                int kept = (int) (position % BLOCK_BYTES);
-                int end = kept + Math.min(MAX_WRITE_BYTES, length - from);
-                long start = position + from - kept;
-                blocks.clear().position(kept).put(bytes, from, end - kept).put(ZEROS, 0, Math.floorMod(-end, BLOCK_BYTES)).flip();
-                while (blocks.hasRemaining()) {
-                    whenRoom(() -> super.channel.write(blocks, start + blocks.position()));
-                }
-                blocks.put(0, blocks, end - end % BLOCK_BYTES, end % BLOCK_BYTES);
-            }
-        }
-    }
-
-    @Override
     public byte @Nullable [] read(String name) {
         Path path = root.resolve(name);
         try (FileChannel channel = FileChannel.open(path)) {
@@ -250,7 +216,7 @@ public final class FileDisk implements Disk {
         }
     }
 
-    private class OpenFile implements File {
+    private final class OpenFile implements File {
         private final Path path;
         private final FileChannel channel;
         private @Nullable Arena mappings;

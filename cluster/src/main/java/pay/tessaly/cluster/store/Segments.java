@@ -27,8 +27,6 @@ final class Segments {
     private static final int MAX_PADDING_BYTES = 16 * PAGE_BYTES;
     private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
-    private static final boolean DIRECT = Boolean.getBoolean("direct");
-
     private final Disk disk;
     private final int segmentBytes;
     private final int paddingBytes;
@@ -91,7 +89,7 @@ final class Segments {
         if (spare > 0) {
             disk.rename(name(onDisk.remove()), name(segment));
         }
-        current = DIRECT ? disk.openForAppends(name(segment)) : disk.open(name(segment));
+        current = disk.open(name(segment));
         currentBytes = current.size();
         onDisk.add(segment);
     }
@@ -114,7 +112,7 @@ final class Segments {
         file.write(offsetOf(position), bytes.array(), bytes.size());
         long end = offsetOf(position) + bytes.size();
         // A busy log's writes would use up the padding at once, and so only be written twice.
-        if (!DIRECT && end > currentBytes && bytes.size() < PAGE_BYTES) {
+        if (end > currentBytes && bytes.size() < PAGE_BYTES) {
             currentBytes = end + paddingBytes;
             pad(file, end, currentBytes);
         }
