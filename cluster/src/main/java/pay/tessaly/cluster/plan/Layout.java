@@ -12,7 +12,7 @@ import pay.tessaly.cluster.placement.Shard;
 
 /** Lays out the shards of a new cluster, one kind after another. */
 public final class Layout {
-    private static final int MIN_SHARDS = 12;
+    private static final int MIN_SHARDS = 6;
 
     private final Map<String, Member> members = new TreeMap<>();
     private final List<Shard> shards = new ArrayList<>();
