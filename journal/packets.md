@@ -103,3 +103,25 @@ None of this has run on separate machines.
   Leaders were still being handed back after the founding; once the count waited for that, the slowest added 163 ms.
 - An idle shard costs what it did: the rounds that renew its lease, and the library's heartbeats. An idle node's share of
   those doesn't grow with the cluster, but it does with the shards that it has.
+
+## A wait that doesn't grow with the cluster
+
+The interval grew to 10 ms, and a checkout waits for it at some twenty hops. So 201 nodes added 158 ms at p99 with free CPU. The aim in 0.5 was 40 at every size.
+
+These runs have 12 ledger shards, hops of 0.1 ms and syncs of 0.25 to 1 ms, with one seed each. The suite used to draw the network's speed from its seed, which made my first runs look twice as slow as they were.
+
+| Pace of Raft and of calls, ms | Relays | 24 nodes: p99 | Packets | Busiest | 201 nodes: p99 | Packets | Busiest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **1 and 3** | Yes | 32 | 19.1 | 8,613 | 31 | 19.7 | 21,381 |
+| 2 and 2 | Yes | 35 | 16.2 | 9,696 | 33 | 17.8 | 27,794 |
+| 2 and 3, the mean of six seeds | Yes | 40.5 | 13.6 | 7,260 | | | |
+| 2 and 2 | No | 28 | 19.3 | 5,740 | 24 | 21.1 | 18,088 |
+| 2 and none | No | 29 | 18.0 | 5,370 | 25 | 20.8 | 17,789 |
+| 3 and none | No | 43 | 15.7 | 4,506 | 33 | 18.2 | 16,618 |
+
+Raft's packets are spread evenly over the nodes, and the calls' gather at relays and ledger leaders. So the time goes to the calls. **The price is five times the packets at 201 nodes,** and a busiest node with three and a half times as many as before.
+
+At so short a pace the relays no longer earn their keep: without them a checkout is quicker, and the busiest node has less to do, for a packet or so more. They were kept because that node is then a ledger leader, which can't be
+spared as a relay can, and because only separate machines can show what a packet costs. If those agree with the simulation, the relays should go.
+
+Ledger shards stop at 12 and not 48. A prototype that fed one shard of 0.4.0 directly, on three nodes of two cores, posted the entries of 74,000 checkouts a second in batches of one. It had no reads or payouts, and that run hasn't been repeated with them.

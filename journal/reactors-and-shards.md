@@ -63,3 +63,10 @@ reactors unevenly, and on one machine `peer.json` needs all four.
 they had failed on loopback. That tuning the gateway calls and requests would matter: no method of theirs has over 1% of the samples.
 
 **What would be next:** rounds that a node's shards share, so that their number no longer depends on the number of shards.
+
+## Six shards at least, and not twelve
+
+With [a tick](tick.md#measured), each shard has a round in each tick, so shards beyond the reactors' number are a fixed cost. In 0.5 a cluster is founded with at least six of each kind. That changes only those of six reactors or fewer.
+
+Six took 8% less CPU than twelve at half load, and added 56 ms at p99 against 132. Near the limit there was no gain: six carried 17,033 twice, and twelve 14,700 and 19,367. Three, which is one for each reactor, began to refuse at about 9,000,
+beside 12,833 for twelve on the same noisy host.
