@@ -67,16 +67,16 @@ groups:
           runbook: docs/runbook.md#checkoutsslow
 
       - alert: GatewayFailing
-        expr: 'sum(rate(tpay_gateway_calls_total{result=~"error|no_answer|throttled"}[2m])) / sum(rate(tpay_gateway_calls_total[2m])) > 0.1'
+        expr: 'sum by (gateway) (rate(tpay_gateway_calls_total{result=~"error|no_answer|throttled"}[2m])) / sum by (gateway) (rate(tpay_gateway_calls_total[2m])) > 0.1 or max by (gateway) (tpay_gateway_unhealthy{gateway!=""}) > 0'
         for: 2m
         labels:
           severity: page
         annotations:
-          summary: 'Over 10% of gateway calls fail'
+          summary: 'Over 10% of the calls to a gateway fail, or nodes pass it over'
           runbook: docs/runbook.md#gatewayfailing
 
       - alert: GatewayMismatch
-        expr: 'sum(increase(tpay_gateway_calls_total{result="mismatch"}[15m])) > 0'
+        expr: 'sum by (gateway) (increase(tpay_gateway_calls_total{result="mismatch"}[15m])) > 0'
         labels:
           severity: ticket
         annotations:
@@ -84,7 +84,7 @@ groups:
           runbook: docs/runbook.md#gatewaymismatch
 
       - alert: CapturesPending
-        expr: 'max(tpay_pending_operation_age_seconds{kind="capture"}) > 120'
+        expr: 'max by (gateway) (tpay_pending_operation_age_seconds{kind="capture"}) > 120'
         for: 1m
         labels:
           severity: page
@@ -93,7 +93,7 @@ groups:
           runbook: docs/runbook.md#capturespending
 
       - alert: AuthorizationsDeclined
-        expr: 'sum(increase(tpay_authorizations_total{result="declined"}[10m])) > 10 and sum(rate(tpay_authorizations_total{result="declined"}[2m])) / sum(rate(tpay_authorizations_total[2m])) > 0.8'
+        expr: 'sum by (gateway) (increase(tpay_authorizations_total{result="declined"}[10m])) > 10 and sum by (gateway) (rate(tpay_authorizations_total{result="declined"}[2m])) / sum by (gateway) (rate(tpay_authorizations_total[2m])) > 0.8'
         for: 2m
         labels:
           severity: page
@@ -102,7 +102,7 @@ groups:
           runbook: docs/runbook.md#authorizationsdeclined
 
       - alert: UndoingFails
-        expr: 'sum(tpay_failing_undoings) > 0'
+        expr: 'sum by (gateway) (tpay_failing_undoings) > 0'
         for: 5m
         labels:
           severity: ticket
@@ -111,7 +111,7 @@ groups:
           runbook: docs/runbook.md#undoingfails
 
       - alert: OutcomeUnknownTooLong
-        expr: 'max(tpay_unknown_outcome_age_seconds) > 120'
+        expr: 'max by (gateway) (tpay_unknown_outcome_age_seconds) > 120'
         for: 1m
         labels:
           severity: page

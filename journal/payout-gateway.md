@@ -48,4 +48,4 @@ In order, a pending part always follows one that is in the feed, and the recover
 
 ## Left open
 
-Admission still judges a new payout by the health of its seller's hash. The late failure of a payout that a restored shard doesn't know yet counts in the balance of that same gateway.
+The late failure of a payout that a restored shard doesn't know yet counts in the balance of the gateway that its seller hashes to.

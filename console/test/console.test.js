@@ -168,7 +168,16 @@ test("kill a node and watch it come back", async () => {
 test("a read-only key sees every page and is offered no action", async () => {
   await press("Sign out");
   await signIn((await api("POST", "/v1/keys", { name: "viewer", scope: "read-only" })).key);
-  for (const name of ["Overview", "Checkouts", "Sellers", "Chargebacks", "Reconciliation", "Cluster", "Payouts"]) {
+  for (const name of [
+    "Overview",
+    "Checkouts",
+    "Sellers",
+    "Chargebacks",
+    "Reconciliation",
+    "Cluster",
+    "Gateways",
+    "Payouts",
+  ]) {
     await open(name);
     await page.getByRole("heading", { name, level: 1 }).waitFor();
   }

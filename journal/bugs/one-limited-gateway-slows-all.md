@@ -4,8 +4,8 @@
 
 **How it shows.** Of two gateways, one takes ten captures a second and answers 429 to the rest. Checkouts for the other get 429 too. No answer is wrong.
 
-**Cause.** A node has one rate limit and one queue for all gateways. One that is [down](refused-payouts-stop-checkouts.md) is kept out of them, but one that still takes calls isn't.
+**Cause.** A node had one rate limit and one queue for all gateways. One that is [down](refused-payouts-stop-checkouts.md) is kept out of them, but one that still takes calls isn't.
 
-**It is open,** and no fix was built. Treating such a gateway as a service in trouble would leave its own checkouts with no limit, and late. It needs a limit and a queue of its own, which changes all of admission.
+***Fix.** Each gateway has [a limit and a queue of its own](../gateway-failover.md#health). Treating such a gateway as a service in trouble would have left its own checkouts with no limit, and late.
 
-**Test.** `GatewaySchedulerTest.oneGatewayAtItsRateLimitStopsOnlyItsOwnCheckouts` is expected to fail.
+**Test.** `GatewaySchedulerTest.oneGatewayAtItsRateLimitStopsOnlyItsOwnCheckouts` failed before it.

@@ -1,5 +1,7 @@
 package pay.tessaly.cli;
 
+import pay.tessaly.cli.local.AdminClient;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.cli.SmallCluster.await;
 
@@ -74,6 +76,9 @@ class GatewaysIT {
                                     .status()
                             == Payout.Status.PAID);
             assertThat(tpay(cluster, 0, "", "reconcile")).contains("Reconciled");
+Files.writeString(folder.resolve("b.csv"), new AdminClient(urlOf(b), "key-b").get("/v1/settlements").text());
+tpay(cluster, 0, "", "reconcile", "b.csv", "--gateway", "b");
+tpay(cluster, 1, "", "reconcile", "b.csv", "--gateway", "a");
         }
     }
 

@@ -366,7 +366,7 @@ public final class GatewayScheduler {
         }
     }
 
-    /** Searches for an operation that can't exist, so that the gateway's health is known with no order at stake. */
+    /** Searches for an operation that can't exist, since it has no owner, so that the gateway's health is known with no order at stake. */
     void probe() {
         long askedMs = loop.nowMs();
         reportSoon();

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.payments;
 
+import pay.tessaly.cluster.placement.StandbySetting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -114,7 +115,12 @@ public final class FailingOver implements Scenario {
 
     public void runWhile(BooleanSupplier goesOn) {
         time.repeat(150, goesOn, this::sell);
-        world.gateways().forEach(gateway -> time.repeat(7000, goesOn, () -> gateway.setWeather(time.any(WEATHERS))));
+        world.gateways().forEach(gateway -> time.repeat(7000, goesOn, () -> gateway.setWeather(awaitsPromotion() ? CALM : time.any(WEATHERS))));
+}
+
+/** A promotion waits until every gateway's feed has been read. */
+private boolean awaitsPromotion() {
+return world.placement().filter(StandbySetting::isOn).isPresent();
     }
 
     private void sell() {
