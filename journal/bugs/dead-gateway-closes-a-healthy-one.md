@@ -10,4 +10,6 @@
 
 **Cost.** While a healthy gateway has over 16 overdue calls, a dead one is refused new work at half its usual backlog.
 
-**Test.** `GatewayCapacityTest.aFewLostCallsDoNotMakeAHealthyGatewayAnswerForADeadOnesBacklog` and `twoDeadGatewaysShareOneBacklog`.
+*Since then each gateway has got [a backlog of its own](../gateway-failover.md#health), which replaces that sharing.
+
+**Test.** `GatewaySchedulerTest.oneGatewayThatIsDownStopsOnlyItsOwnCheckouts`.

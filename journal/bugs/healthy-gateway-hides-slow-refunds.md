@@ -11,4 +11,4 @@ With that mended, one run of two still had 4 late. A node that had lost eight tu
 
 **Cost.** Such a service gets six more requests a second from each reactor, for up to 30 s after it has really gone down.
 
-**Tests.** `GatewayCapacityTest.eachGatewayGetsRefundsByItsOwnPace` and `GatewaySchedulerTest.aServiceThatSeemsDownIsTriedMoreOftenIfItIsKnownToBeSlow`.
+**Tests.** `GatewayCapacityTest.aSlowServiceGetsWorkByItsOwnPace` and `GatewaySchedulerTest.aServiceThatSeemsDownIsTriedMoreOftenIfItIsKnownToBeSlow`.

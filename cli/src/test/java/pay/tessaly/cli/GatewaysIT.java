@@ -1,17 +1,17 @@
 package pay.tessaly.cli;
 
-import pay.tessaly.cli.local.AdminClient;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.cli.SmallCluster.await;
 
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.client.Checkout;
 import pay.tessaly.client.Order;
 import pay.tessaly.client.Payout;
@@ -76,9 +76,11 @@ class GatewaysIT {
                                     .status()
                             == Payout.Status.PAID);
             assertThat(tpay(cluster, 0, "", "reconcile")).contains("Reconciled");
-Files.writeString(folder.resolve("b.csv"), new AdminClient(urlOf(b), "key-b").get("/v1/settlements").text());
-tpay(cluster, 0, "", "reconcile", "b.csv", "--gateway", "b");
-tpay(cluster, 1, "", "reconcile", "b.csv", "--gateway", "a");
+            Files.writeString(
+                    folder.resolve("b.csv"),
+                    new AdminClient(urlOf(b), "key-b").get("/v1/settlements").text());
+            tpay(cluster, 0, "", "reconcile", "b.csv", "--gateway", "b");
+            tpay(cluster, 1, "", "reconcile", "b.csv", "--gateway", "a");
         }
     }
 

@@ -1,9 +1,10 @@
 package pay.tessaly.api.gateways;
 
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.engine.gateway.AccountReader;
 import pay.tessaly.engine.gateway.AccountReader.Account;
@@ -21,17 +22,13 @@ record SwapGuard(Exchange exchange, GatewayLinks links) {
             then.run();
             return;
         }
-        requireNoTwin(after, other -> links.leadAlike(other, after));
+        othersThan(after).forEach(other -> refuseIfTwin(other, links.leadAlike(other, after)));
         read(after, reading -> {
             Account found = reading.account();
-            Runnable ifItMayChange = () -> {
-                requireNoTwin(
-                        after,
-                        other -> found != null
-                                && accounts().recordedAt(other.place()).isSurely(found));
-                then.run();
-            };
-            if (before == null) {
+            Runnable ifItMayChange = () -> requireNoTwin(after, found, then);
+            if (reading.refusesKey()) {
+                throw Problem.invalid("key", "is refused by the gateway");
+            } else if (before == null) {
                 ifItMayChange.run();
             } else if (accounts().recordedAt(before.place()).isKnown()) {
                 requireSame(accounts().recordedAt(before.place()), reading);
@@ -86,19 +83,44 @@ record SwapGuard(Exchange exchange, GatewayLinks links) {
     private static Account requireRead(Reading reading) {
         Account found = reading.account();
         if (found == null) {
-            throw reading.refusesKey()
-                    ? Problem.invalid("key", "is refused by the gateway")
-                    : Problem.unavailable(
-                            "no settlement feed answers at this url, so nothing shows that it is the same account");
+            throw Problem.unavailable(
+                    "no settlement feed answers at this url, so nothing shows that it is the same account");
         }
         return found;
     }
 
-    private void requireNoTwin(GatewayEntry entry, Predicate<GatewayEntry> isSameAccount) {
-        for (GatewayEntry other : GatewayRoster.of(exchange.placement()).all()) {
-            if (other.place() != entry.place() && isSameAccount.test(other)) {
-                throw new Problem(409, "same_account", "this account is already the gateway " + other.name());
-            }
+    /** A mark goes on record only some seconds after the first row, so a gateway that has none is asked. */
+    private void requireNoTwin(GatewayEntry entry, @Nullable Account found, Runnable then) {
+        if (found == null || !found.isKnown()) {
+            then.run();
+            return;
+        }
+        Fanout.forEach(
+                othersThan(entry),
+                (other, done) -> {
+                    Account recorded = accounts().recordedAt(other.place());
+                    refuseIfTwin(other, found.isSurely(recorded));
+                    if (recorded.reference().isEmpty()) {
+                        read(other, reading -> {
+                            refuseIfTwin(other, found.isSurely(reading.account()));
+                            done.run();
+                        });
+                    } else {
+                        done.run();
+                    }
+                },
+                then);
+    }
+
+    private List<GatewayEntry> othersThan(GatewayEntry entry) {
+        return GatewayRoster.of(exchange.placement()).all().stream()
+                .filter(other -> other.place() != entry.place())
+                .toList();
+    }
+
+    private static void refuseIfTwin(GatewayEntry other, boolean isSameAccount) {
+        if (isSameAccount) {
+            throw new Problem(409, "same_account", "this account is already the gateway " + other.name());
         }
     }
 

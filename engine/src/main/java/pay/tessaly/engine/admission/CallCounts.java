@@ -1,8 +1,8 @@
 package pay.tessaly.engine.admission;
 
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,19 +25,16 @@ public final class CallCounts {
 
     final int[] opened = new int[Priority.OPERATIONS.size()];
 
-    /** The change in the number of those that are {@link State#OVERDUE}. */
-    final Map<Service, Integer> overdue = new HashMap<>();
-
     final int[] settledOf = new int[Priority.OPERATIONS.size()];
 
     /** The priorities of services that have refused a call for a reason of their own. */
     final Set<Priority> refusingAlone = EnumSet.noneOf(Priority.class);
 
     /** The services that refuse many calls and have taken one, and whether they had refused that too. */
-    final Map<Service, Boolean> taking = new HashMap<>();
+    final Map<Priority, Boolean> taking = new EnumMap<>(Priority.class);
 
     /** For the services of voids, refunds and payouts. */
-    final Map<Service, ServicePace.Change> transfers = new HashMap<>();
+    final Map<Priority, ServicePace.Change> transfers = new EnumMap<>(Priority.class);
 
     int checkoutsTaken;
     int checkoutsRefused;
@@ -48,35 +45,33 @@ public final class CallCounts {
     long answerMs;
     int settled;
 
-    public void opened(Service service) {
-        opened[service.priority().ordinal()]++;
+    public void opened(Priority service) {
+        opened[service.ordinal()]++;
         add(service, State.ACTIVE, 1);
     }
 
-    public void moved(Service service, State from, State to) {
+    public void moved(Priority service, State from, State to) {
         add(service, from, -1);
         add(service, to, 1);
     }
 
-    private void add(Service service, State state, int calls) {
-        open[cell(service.priority(), state)] += calls;
-        if (state == State.OVERDUE) {
-            overdue.merge(service, calls, Integer::sum);
-        } else if (state == State.ACTIVE && service.priority().isTransfer()) {
+    private void add(Priority service, State state, int calls) {
+        open[cell(service, state)] += calls;
+        if (state == State.ACTIVE && service.isTransfer()) {
             changeOf(service).active += calls;
         }
     }
 
-    private ServicePace.Change changeOf(Service transfer) {
+    private ServicePace.Change changeOf(Priority transfer) {
         return transfers.computeIfAbsent(transfer, _ -> new ServicePace.Change());
     }
 
-    public void closed(Service service, State from, boolean withOutcome) {
+    public void closed(Priority service, State from, boolean withOutcome) {
         add(service, from, -1);
         if (withOutcome) {
             settled++;
-            settledOf[service.priority().ordinal()]++;
-            if (service.priority().isTransfer()) {
+            settledOf[service.ordinal()]++;
+            if (service.isTransfer()) {
                 changeOf(service).settled++;
             }
         }
@@ -102,12 +97,12 @@ public final class CallCounts {
     }
 
     /** The first request of a void, refund or payout was refused. This is besides the other counts. */
-    public void refusedFirst(Service service) {
+    public void refusedFirst(Priority service) {
         changeOf(service).telling++;
     }
 
     /** A service that refuses many calls has taken one, at this request. */
-    public void tookAmongRefusals(Service service, int requests) {
+    public void tookAmongRefusals(Priority service, int requests) {
         changeOf(service).telling += Math.max(0, requests - 2);
         taking.merge(service, requests > 1, Boolean::logicalOr);
     }
@@ -126,7 +121,7 @@ public final class CallCounts {
     /** See {@link ServicePace.Change#telling}. */
     int telling(Priority priority) {
         return transfers.entrySet().stream()
-                .filter(each -> each.getKey().priority() == priority)
+                .filter(each -> each.getKey() == priority)
                 .mapToInt(each -> each.getValue().telling)
                 .sum();
     }
@@ -141,7 +136,6 @@ public final class CallCounts {
 
     void addOpen(CallCounts change) {
         Arrays.setAll(open, cell -> open[cell] + change.open[cell]);
-        change.overdue.forEach((service, calls) -> overdue.merge(service, calls, Integer::sum));
     }
 
     private static int cell(Priority priority, State state) {

@@ -4,7 +4,7 @@ import static pay.tessaly.engine.admission.CallCounts.State.ACTIVE;
 import static pay.tessaly.engine.admission.CallCounts.State.OVERDUE;
 
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
@@ -36,13 +36,13 @@ final class GatewayBacklog {
     private final List<DecayingRate> reserved = rateOfEach(1000);
 
     private final List<DecayingRate> settledOf = rateOfEach(1000);
-    private final Map<Service, ServicePace> paces = new HashMap<>();
+    private final Map<Priority, ServicePace> paces = new EnumMap<>(Priority.class);
 
     /** By priority, for how much longer the pace of other calls says nothing of it. */
     private final long[] aloneForMs = new long[Priority.OPERATIONS.size()];
 
     /** For how much longer each service counts as slow: it refuses most calls, but isn't down. */
-    private final Map<Service, Long> slowForMs = new HashMap<>();
+    private final Map<Priority, Long> slowForMs = new EnumMap<>(Priority.class);
 
     private final DecayingRate settled = new DecayingRate(1000);
     private final DecayingRate peakSettled = new DecayingRate(PEAK_WINDOW_MS);
@@ -89,7 +89,7 @@ final class GatewayBacklog {
                 (counts.answerMs / 1000.0 - latencyS * counts.answered) / Math.max(AVERAGE_OVER_CALLS, counts.answered);
     }
 
-    private ServicePace paceOf(Service transfer) {
+    private ServicePace paceOf(Priority transfer) {
         return paces.computeIfAbsent(transfer, _ -> new ServicePace());
     }
 
@@ -113,27 +113,21 @@ final class GatewayBacklog {
 
     boolean hasOverdueCalls() {
         for (Priority each : Priority.OPERATIONS) {
-            if (overdue(each, Service.ANY_PLACE) > STRAY_OVERDUE_CALLS) {
+            if (overdue(each) > STRAY_OVERDUE_CALLS) {
                 return true;
             }
         }
         return false;
     }
 
-    private int overdue(Priority priority, int place) {
+    private int overdue(Priority priority) {
         int count = 0;
         for (Priority each : Priority.OPERATIONS) {
             if (failTogether(each, priority)) {
-                count += overdueOf(each, place);
+                count += totals.open(each, OVERDUE);
             }
         }
         return count;
-    }
-
-    private int overdueOf(Priority priority, int place) {
-        return place == Service.ANY_PLACE
-                ? totals.open(priority, OVERDUE)
-                : totals.overdue.getOrDefault(new Service(place, priority), 0);
     }
 
     /** A gateway that answers no payouts may still take checkouts and refunds, and so on. A checkout needs both its steps. */
@@ -141,39 +135,27 @@ final class GatewayBacklog {
         return one == other || !(one.isTransfer() || other.isTransfer());
     }
 
-    /**
-     * A slow gateway rightly has more calls open: a checkout's two steps take its latency twice. The pace is that of all gateways,
-     * so those that have overdue calls share it equally, and none answers for another's backlog.
-     */
-    boolean isTooLongForOutage(Priority priority, int place) {
-        if (overdue(priority, place) <= STRAY_OVERDUE_CALLS) {
+    /** A slow gateway rightly has more calls open: a checkout's two steps take its latency twice. */
+    boolean isTooLongForOutage(Priority priority) {
+        if (overdue(priority) <= STRAY_OVERDUE_CALLS) {
             return false;
         }
-        int sharers = place == Service.ANY_PLACE ? 1 : placesInOutage(priority);
+
         // In an outage of everything, all that is overdue comes back at once.
         double owed = 0;
         for (Priority each : Priority.OPERATIONS) {
-            boolean counts =
-                    failTogether(each, priority) || overdue(Priority.AUTHORIZATION, place) > STRAY_OVERDUE_CALLS;
-            owed += calls(each, totals.open(each, ACTIVE) + (counts ? sharers * overdueOf(each, place) : 0));
+            boolean counts = failTogether(each, priority) || overdue(Priority.AUTHORIZATION) > STRAY_OVERDUE_CALLS;
+            owed += calls(each, totals.open(each, ACTIVE) + (counts ? totals.open(each, OVERDUE) : 0));
         }
         return owed > Math.max(MIN_PACE_PER_S, peakSettled.perS()) * (MAX_OUTAGE_BACKLOG_S + 2 * latencyS);
-    }
-
-    private int placesInOutage(Priority priority) {
-        return (int) totals.overdue.keySet().stream()
-                .mapToInt(Service::place)
-                .distinct()
-                .filter(place -> overdue(priority, place) > STRAY_OVERDUE_CALLS)
-                .count();
     }
 
     boolean isRefusedAlone(Priority priority) {
         return aloneForMs[priority.ordinal()] > 0;
     }
 
-    boolean isSlow(Priority priority, int place) {
-        return slowForMs.containsKey(new Service(place, priority));
+    boolean isSlow(Priority priority) {
+        return slowForMs.containsKey(priority);
     }
 
     /**
@@ -187,10 +169,10 @@ final class GatewayBacklog {
     }
 
     /** The same for a {@link #isSlow slow} service, which has shown how little it takes. */
-    double slowWindow(Priority priority, int place, double waitS) {
-        ServicePace pace = paceOf(new Service(place, priority));
+    double slowWindow(Priority priority, double waitS) {
+        ServicePace pace = paceOf(priority);
         // It often seems down for a while, and the calls that this leaves overdue still need its turns.
         return Math.max(MIN_SLOW_CALLS, pace.settledPerS() * (latencyS + waitS))
-                - calls(priority, pace.active() + overdue(priority, place));
+                - calls(priority, pace.active() + overdue(priority));
     }
 }

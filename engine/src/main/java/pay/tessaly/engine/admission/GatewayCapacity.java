@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 
 /**
- * One node's part of the gateway's capacity. It sends calls in the order of their {@link Priority}, and admits work by how long
+ * One node's part of one gateway's capacity. It sends calls in the order of their {@link Priority}, and admits work by how long
  * its calls would wait: the less that it matters, the shorter the wait at which it is refused.
  *
  * <p>All reactors share it, since one reactor of a small shop makes too few calls to learn from, and a run on one reactor must yield to
@@ -156,8 +156,8 @@ public final class GatewayCapacity {
     }
 
     /** Whether a service has lately refused most calls, but taken some. */
-    public synchronized boolean isSlow(Service service) {
-        return backlog.isSlow(service.priority(), service.place());
+    public synchronized boolean isSlow(Priority service) {
+        return backlog.isSlow(service);
     }
 
     /** The nodes time their {@link JointTrial joint trials} by it. */
@@ -195,19 +195,18 @@ public final class GatewayCapacity {
      * Returns null and counts on the work, or says why it is refused.
      *
      * @param priority of its first call
-     * @param place which of several gateways gets its calls
      * @param calls how many it will make
      * @param timeoutMs after which it would be undone
      */
-    public @Nullable String admit(Priority priority, int place, int calls, long timeoutMs, long nowMs) {
+    public @Nullable String admit(Priority priority, int calls, long timeoutMs, long nowMs) {
         if (priority == Priority.AUTHORIZATION && !strained) {
             return null;
         }
         synchronized (this) {
             advance(nowMs);
-            String why = whyClosed(priority, place);
+            String why = whyClosed(priority);
             if (why == null) {
-                why = whyTooLate(priority, place, calls, DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000);
+                why = whyTooLate(priority, calls, DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000);
             }
             if (why == null) {
                 backlog.reserve(priority, calls);
@@ -245,7 +244,7 @@ public final class GatewayCapacity {
     /** How many voids or payouts that can wait may be opened now, up to {@code wanted}. They are counted on. */
     public synchronized int takeSpare(Priority priority, int wanted, long nowMs) {
         advance(nowMs);
-        if (whyClosed(priority, Service.ANY_PLACE) != null) {
+        if (whyClosed(priority) != null) {
             return 0;
         }
         double spare = limit.isOn()
@@ -269,7 +268,7 @@ public final class GatewayCapacity {
         return granted;
     }
 
-    private @Nullable String whyClosed(Priority priority, int place) {
+    private @Nullable String whyClosed(Priority priority) {
         int mostOpen = switch (priority) {
             case AUTHORIZATION -> MAX_OPEN_CALLS;
             case PAYOUT -> MAX_OPEN_CALLS / 2;
@@ -278,20 +277,20 @@ public final class GatewayCapacity {
         if (backlog.open() >= mostOpen) {
             return "too many calls to the card gateway are open";
         }
-        return backlog.isTooLongForOutage(priority, place)
+        return backlog.isTooLongForOutage(priority)
                 ? "the card gateway isn't answering, and open payments come first"
                 : null;
     }
 
-    private @Nullable String whyTooLate(Priority priority, int place, int calls, double allowedS) {
+    private @Nullable String whyTooLate(Priority priority, int calls, double allowedS) {
         if (priority == Priority.AUTHORIZATION) {
             // Captures that were taken before the limit was known delay checkouts, but don't keep them out.
             double behindOthersS = waitS(priority) - waitS(Priority.CAPTURE);
             return behindOthersS > MAX_WAIT_S || waitS(priority) > allowedS ? AT_RATE_LIMIT : null;
         }
         // Half, since other nodes may be counting on the same capacity.
-        double window = backlog.isSlow(priority, place)
-                ? backlog.slowWindow(priority, place, allowedS / 2)
+        double window = backlog.isSlow(priority)
+                ? backlog.slowWindow(priority, allowedS / 2)
                 : backlog.window(priority, allowedS / 2);
         if (goesByPace(priority) && window <= 0) {
             return "the card gateway has yet to show that it takes more";

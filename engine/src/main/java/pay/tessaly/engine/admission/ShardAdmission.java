@@ -140,7 +140,7 @@ public final class ShardAdmission {
             boolean newSaga, GatewayCapacity gateway, Priority priority, int calls, long timeoutMs) {
         String why = whyFull(newSaga);
         if (why == null) {
-            why = gateway.admit(priority, 0, calls, timeoutMs, loop.nowMs());
+            why = gateway.admit(priority, calls, timeoutMs, loop.nowMs());
         }
         return why == null ? null : Answer.overloaded(why);
     }

@@ -31,7 +31,7 @@ public record AccountReader(Reactor reactor, GatewayLinks links) {
         }
 
         /** Two accounts may number their operations alike, but never share a reference. */
-        public boolean isSurely(Account other) {
+        public boolean isSurely(@Nullable Account other) {
             return equals(other) && !reference.isEmpty() && !reference.equals(GatewayIdentity.NO_REFERENCE);
         }
     }

@@ -11,7 +11,6 @@ import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.CallCounts.State;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.admission.Priority;
-import pay.tessaly.engine.admission.Service;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.CallMeters;
 import pay.tessaly.engine.metrics.Meters;
@@ -163,14 +162,14 @@ public final class GatewayScheduler {
         return safeWindowMs;
     }
 
-    private static Service serviceOf(InFlightCall inFlightCall) {
-        return new Service(0, Priority.of(inFlightCall.kind));
+    private static Priority serviceOf(InFlightCall inFlightCall) {
+        return Priority.of(inFlightCall.kind);
     }
 
     /** The service that its latest request went to. */
-    private static Service askedOf(InFlightCall inFlightCall) {
-        Service own = serviceOf(inFlightCall);
-        return inFlightCall.isPending() ? new Service(own.place(), Priority.pollOf(inFlightCall.kind)) : own;
+    private static Priority askedOf(InFlightCall inFlightCall) {
+
+        return inFlightCall.isPending() ? Priority.pollOf(inFlightCall.kind) : serviceOf(inFlightCall);
     }
 
     /** If the gateway refuses all checkouts, there is nothing to protect from the limit that this brings. */
@@ -233,7 +232,7 @@ public final class GatewayScheduler {
         seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && gatewayResult.isOperation() ? 1 : 0;
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             refused(inFlightCall, tookMs);
-            if (first && askedOf(inFlightCall).priority().isTransfer()) {
+            if (first && askedOf(inFlightCall).isTransfer()) {
                 counts().refusedFirst(askedOf(inFlightCall));
                 refusing.answeredFirst(askedOf(inFlightCall), true);
             }
@@ -272,9 +271,9 @@ public final class GatewayScheduler {
 
     /** A service that is down takes nothing. A node without checkouts can't tell whose limit it meets, and sets its own. */
     private void noteIfSlow(InFlightCall inFlightCall, GatewayResult answer) {
-        Service asked = askedOf(inFlightCall);
+        Priority asked = askedOf(inFlightCall);
         double share = refusing.refusedShare(asked);
-        if (asked.priority().isTransfer()
+        if (asked.isTransfer()
                 && answer.isOperation()
                 && (capacity.refusesAlone(share, loop.nowMs()) || capacity.refusesDespiteLimit(share))) {
             counts().tookAmongRefusals(asked, inFlightCall.progress().requests());
@@ -308,18 +307,18 @@ public final class GatewayScheduler {
     }
 
     /** Returns whether the service is down. */
-    private boolean refusedBy(InFlightCall inFlightCall, Service service, long tookMs) {
+    private boolean refusedBy(InFlightCall inFlightCall, Priority service, long tookMs) {
         boolean alone = isRefusedAlone(inFlightCall, service);
         if (alone) {
-            counts().refusedAlone(service.priority(), tookMs);
+            counts().refusedAlone(service, tookMs);
         }
         return refusing.refused(service, alone);
     }
 
     /** Whether the call's latest refusal was for a reason other than the gateway's rate. */
-    private boolean isRefusedAlone(InFlightCall inFlightCall, Service service) {
+    private boolean isRefusedAlone(InFlightCall inFlightCall, Priority service) {
         return capacity.refusesAlone(refusing.refusedShare(service), loop.nowMs())
-                || (service.priority().isTransfer()
+                || (service.isTransfer()
                         && inFlightCall.progress().requests() >= STUCK_REQUESTS
                         && refusing.takesNewCalls(service));
     }
@@ -335,7 +334,7 @@ public final class GatewayScheduler {
     /** The same for the read of a checkout's challenge. */
     void observeShopperRead(GatewayResult gatewayResult, long askedMs) {
         countUnqueued(gatewayResult, askedMs);
-        Service reads = new Service(0, Priority.SHOPPER_READ);
+        Priority reads = Priority.SHOPPER_READ;
         if (gatewayResult instanceof GatewayResult.Throttled) {
             refusing.refused(reads, false);
         } else if (gatewayResult.isOperation()) {

@@ -1,15 +1,15 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.engine.admission.Service;
+import pay.tessaly.engine.admission.Priority;
 
 /**
- * Tells a {@link Service} that is down from a gateway that is at its rate limit, for one reactor. Both answer 429 or 503, but the
+ * Tells a service, which is the calls of one {@link Priority}, that is down from a gateway that is at its rate limit, for one reactor. Both answer 429 or 503, but the
  * second also takes calls. So refusals speak of the rate only once their service takes a call again, and while it takes none,
  * its refused calls wait here, where they use up no turns of the others. It also knows what share of its calls each refuses.
  */
@@ -42,16 +42,16 @@ final class RefusingServices {
 
     private final Loop loop;
     private final Consumer<InFlightCall> release;
-    private final Predicate<Service> isSlow;
-    private final Map<Service, Streak> streaks = new HashMap<>();
+    private final Predicate<Priority> isSlow;
+    private final Map<Priority, Streak> streaks = new EnumMap<>(Priority.class);
 
     /** Only of those that have refused lately. */
-    private final Map<Service, Double> shares = new HashMap<>();
+    private final Map<Priority, Double> shares = new EnumMap<>(Priority.class);
 
     /** How many calls in a row each has refused at their first request. */
-    private final Map<Service, Integer> firstRefusals = new HashMap<>();
+    private final Map<Priority, Integer> firstRefusals = new EnumMap<>(Priority.class);
 
-    RefusingServices(Loop loop, Consumer<InFlightCall> release, Predicate<Service> isSlow) {
+    RefusingServices(Loop loop, Consumer<InFlightCall> release, Predicate<Priority> isSlow) {
         this.isSlow = isSlow;
         this.loop = loop;
         this.release = release;
@@ -61,11 +61,11 @@ final class RefusingServices {
         return shares.isEmpty();
     }
 
-    double refusedShare(Service service) {
+    double refusedShare(Priority service) {
         return shares.getOrDefault(service, 0.0);
     }
 
-    void answeredFirst(Service service, boolean refused) {
+    void answeredFirst(Priority service, boolean refused) {
         if (refused) {
             firstRefusals.merge(service, 1, Integer::sum);
         } else {
@@ -74,7 +74,7 @@ final class RefusingServices {
     }
 
     /** Whether it took one of the last two new calls at once. */
-    boolean takesNewCalls(Service service) {
+    boolean takesNewCalls(Priority service) {
         return firstRefusals.getOrDefault(service, 0) < 2;
     }
 
@@ -83,7 +83,7 @@ final class RefusingServices {
      *
      * @param alone the refusal is known not to be for the gateway's rate
      */
-    boolean refused(Service service, boolean alone) {
+    boolean refused(Priority service, boolean alone) {
         shares.put(service, refusedShare(service) + (1 - refusedShare(service)) / SHARE_OVER_CALLS);
         Streak streak = streaks.computeIfAbsent(service, _ -> new Streak(loop.nowMs()));
         streak.forTheRate += alone ? 0 : 1;
@@ -92,7 +92,7 @@ final class RefusingServices {
     }
 
     /** Returns how many refusals this shows to have been for the rate. */
-    int took(Service service) {
+    int took(Priority service) {
         shares.computeIfPresent(service, (_, share) -> share < 0.01 ? null : share - share / SHARE_OVER_CALLS);
         Streak streak = streaks.remove(service);
         if (streak == null) {
@@ -103,7 +103,7 @@ final class RefusingServices {
     }
 
     /** Keeps a call that was refused, if its service is down. Returns whether it did. */
-    boolean holdBack(Service service, InFlightCall refused) {
+    boolean holdBack(Priority service, InFlightCall refused) {
         Streak streak = streaks.get(service);
         if (streak == null || !streak.isDown) {
             return false;
@@ -115,7 +115,7 @@ final class RefusingServices {
         return true;
     }
 
-    private void probeSoon(Service service, Streak streak) {
+    private void probeSoon(Priority service, Streak streak) {
         streak.isProbing = !streak.waiting.isEmpty();
         if (streak.isProbing) {
             loop.schedule(PROBE_EVERY_MS, () -> {

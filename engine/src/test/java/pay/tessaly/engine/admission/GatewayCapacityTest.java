@@ -18,11 +18,7 @@ class GatewayCapacityTest {
     private final SteppedLoop loop = new SteppedLoop();
     private final GatewayCapacity capacity = new GatewayCapacity(0);
 
-    private void open(int calls, Priority priority, State state) {
-        open(calls, new Service(0, priority), state);
-    }
-
-    private void open(int calls, Service service, State state) {
+    private void open(int calls, Priority service, State state) {
         CallCounts counts = new CallCounts();
         for (int i = 0; i < calls; i++) {
             counts.opened(service);
@@ -39,12 +35,12 @@ class GatewayCapacityTest {
     }
 
     private @Nullable String ask(Priority priority) {
-        return capacity.admit(priority, 0, 1, TIMEOUT_MS, loop.nowMs);
+        return capacity.admit(priority, 1, TIMEOUT_MS, loop.nowMs);
     }
 
     private int capturesTaken(long timeoutMs) {
         int taken = 0;
-        while (taken < 1_000_000 && capacity.admit(Priority.CAPTURE, 0, 1, timeoutMs, loop.nowMs) == null) {
+        while (taken < 1_000_000 && capacity.admit(Priority.CAPTURE, 1, timeoutMs, loop.nowMs) == null) {
             taken++;
         }
         return taken;
@@ -88,10 +84,10 @@ class GatewayCapacityTest {
             int granted = capacity.takeSpare(Priority.PAYOUT, 500, loop.nowMs);
             CallCounts counts = new CallCounts();
             for (int i = 0; i < granted; i++) {
-                counts.opened(new Service(0, Priority.PAYOUT));
+                counts.opened(Priority.PAYOUT);
                 counts.sent();
                 counts.answered(0);
-                counts.closed(new Service(0, Priority.PAYOUT), State.ACTIVE, true);
+                counts.closed(Priority.PAYOUT, State.ACTIVE, true);
             }
             capacity.report(counts, loop.nowMs);
             opened += granted;
@@ -237,10 +233,10 @@ class GatewayCapacityTest {
         }
     }
 
-    /** For 10 s, the first gateway takes two refunds a second and refuses ten, and the second takes twenty and has fifty open. */
-    private void refundAtASlowGatewayAndAHealthyOne() {
-        Service slow = new Service(0, Priority.REFUND);
-        Service healthy = new Service(1, Priority.REFUND);
+    /** For 10 s, the gateway takes two refunds a second and refuses ten, while it takes twenty captures and has fifty open. */
+    private void refundSlowlyBesideCaptures() {
+        Priority slow = Priority.REFUND;
+        Priority healthy = Priority.CAPTURE;
         for (int step = 0; step < 20; step++) {
             loop.nowMs += 500;
             CallCounts counts = new CallCounts();
@@ -261,16 +257,14 @@ class GatewayCapacityTest {
     }
 
     @Test
-    void eachGatewayGetsRefundsByItsOwnPace() {
-        refundAtASlowGatewayAndAHealthyOne();
+    void aSlowServiceGetsWorkByItsOwnPace() {
+        refundSlowlyBesideCaptures();
         int taken = 0;
         while (ask(Priority.REFUND) == null) {
             taken++;
         }
 
         assertThat(taken).as("7.5 s of two a second").isBetween(10, 15);
-        assertThat(capacity.admit(Priority.REFUND, 1, 1, TIMEOUT_MS, loop.nowMs))
-                .isNull();
     }
 
     @Test
@@ -290,23 +284,6 @@ class GatewayCapacityTest {
         loop.nowMs = 600_000;
         assertThat(ask(Priority.AUTHORIZATION)).isNull();
         open(3000, Priority.CAPTURE, State.OVERDUE);
-        assertThat(ask(Priority.AUTHORIZATION)).contains("isn't answering");
-    }
-
-    @Test
-    void aFewLostCallsDoNotMakeAHealthyGatewayAnswerForADeadOnesBacklog() {
-        open(1000, new Service(1, Priority.CAPTURE), State.OVERDUE);
-        open(20, Priority.CAPTURE, State.OVERDUE);
-
-        assertThat(ask(Priority.AUTHORIZATION)).isNull();
-        assertThat(capacity.admit(Priority.AUTHORIZATION, 1, 1, TIMEOUT_MS, 0)).contains("isn't answering");
-    }
-
-    @Test
-    void twoDeadGatewaysShareOneBacklog() {
-        open(200, new Service(1, Priority.CAPTURE), State.OVERDUE);
-        open(200, Priority.CAPTURE, State.OVERDUE);
-
         assertThat(ask(Priority.AUTHORIZATION)).contains("isn't answering");
     }
 }

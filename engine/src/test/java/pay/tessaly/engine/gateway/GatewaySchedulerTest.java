@@ -20,7 +20,6 @@ import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.admission.Priority;
-import pay.tessaly.engine.admission.Service;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -122,7 +121,7 @@ class GatewaySchedulerTest {
     }
 
     private @Nullable String whyFullAt(int place) {
-        return capacities.get(place).admit(Priority.AUTHORIZATION, 0, 2, 900_000, loop.nowMs);
+        return capacities.get(place).admit(Priority.AUTHORIZATION, 2, 900_000, loop.nowMs);
     }
 
     /** A thousand, on a reactor that has settled nothing yet. */
@@ -220,7 +219,7 @@ class GatewaySchedulerTest {
         };
         if (isSlow) {
             CallCounts counts = new CallCounts();
-            counts.tookAmongRefusals(new Service(0, Priority.REFUND), 10);
+            counts.tookAmongRefusals(Priority.REFUND, 10);
             capacity.report(counts, 0);
         }
         startCalls(List.of(refusing), OperationRef.Kind.REFUND, 100);

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.payments;
 
-import pay.tessaly.cluster.placement.StandbySetting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -115,12 +115,14 @@ public final class FailingOver implements Scenario {
 
     public void runWhile(BooleanSupplier goesOn) {
         time.repeat(150, goesOn, this::sell);
-        world.gateways().forEach(gateway -> time.repeat(7000, goesOn, () -> gateway.setWeather(awaitsPromotion() ? CALM : time.any(WEATHERS))));
-}
+        world.gateways()
+                .forEach(gateway -> time.repeat(
+                        7000, goesOn, () -> gateway.setWeather(awaitsPromotion() ? CALM : time.any(WEATHERS))));
+    }
 
-/** A promotion waits until every gateway's feed has been read. */
-private boolean awaitsPromotion() {
-return world.placement().filter(StandbySetting::isOn).isPresent();
+    /** A promotion waits until every gateway's feed has been read. */
+    private boolean awaitsPromotion() {
+        return world.placement().filter(StandbySetting::isOn).isPresent();
     }
 
     private void sell() {

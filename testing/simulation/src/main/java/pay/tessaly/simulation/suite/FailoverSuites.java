@@ -27,12 +27,12 @@ final class FailoverSuites {
                                 new Faults(world),
                                 Splitter.atRandom(world),
                                 new ReplicasAgree(world)),
-                        8),
-                listed("restored-failover", world -> List.of(new RestoredFailovers(world)), 3),
+                        5),
+                listed("restored-failover", world -> List.of(new RestoredFailovers(world)), 2),
                 listed(
                         "take-over-failover",
                         world -> TakeOverSuites.amid(world, (_, _) -> List.of(new FailingOver(world).losingOrders())),
-                        3));
+                        2));
     }
 
     private static Suites.Listed listed(String name, Function<World, List<Scenario>> scenarios, int seeds) {

@@ -145,6 +145,9 @@ class GatewayResourceTest {
                 .isEqualTo("other_account");
         assertThat(put("/v1/gateways/c", CardGateway.resourceOf(1)).text("code"))
                 .isEqualTo("same_account");
+        assertThat(put("/v1/gateways/c", CardGateway.resourceOf(1).replace("//gateway-1", "//gateway-1:8443"))
+                        .text("code"))
+                .isEqualTo("same_account");
         assertThat(put("/v1/gateways/b", "{'key':'wrong'}").text("detail")).contains("refused");
     }
 
@@ -158,7 +161,11 @@ class GatewayResourceTest {
 
     @Test
     void oneWithAWrongKeyIsPassedOverUntilThatIsMended() {
-        put("/v1/gateways/c", CardGateway.resourceOf(2).replace(CardGateway.KEY, "wrong"));
+        String wrongKey = CardGateway.resourceOf(2).replace(CardGateway.KEY, "wrong");
+        assertThat(put("/v1/gateways/c", wrongKey).status()).isEqualTo(422);
+        setWeather(2, "{'silent':true}");
+        assertThat(put("/v1/gateways/c", wrongKey).status()).isEqualTo(200);
+        setWeather(2, "{}");
         time.passMs(5000);
         assertThat(world.isReady()).isTrue();
         assertThat(world.client().get("/v1/gateways/c").path("problem").asString())
