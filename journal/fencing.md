@@ -13,7 +13,7 @@ would repeat them while its successor makes them too.
 
 A lease lasts 600 ms from the moment that a confirmed round was *sent*. A follower helps elect nobody for 800 ms after it
 last heard its leader, or after its own start. A leader that hands over ends its tenure first. Commits and reads never
-use the lease. Both times were [later shortened](overlapped-rounds.md#failover), in the same ratio.
+use the lease. Both times were [later shortened](overlapped-rounds.md#failover), in the same ratio. The wait has since moved [from before the election to after it](early-elections.md).
 
 **Each part removed**, with `scripts/plant-bugs.sh` on the `elections` suite. `Fence` fails a run if a node starts a
 call after another was elected in a later term.

@@ -1,8 +1,8 @@
 # slowest-disks-leave-shards-leaderless
 
-**Found by** two cases of `SlowCommitsTest`, once unrelated changes had given their one seed other random numbers. It is **open**, and 0.4.0 has it too.
+**Found by** two cases of `SlowCommitsTest`, once unrelated changes had given their one seed other random numbers. 0.4.0 has it too.
 
-**How it shows.** Every disk is slow, under steady writes. These are 30 seeds of each build.
+**How it showed.** Every disk is slow, under steady writes. These are 30 seeds of each build.
 
 | | 0.4.0 | The build of that day |
 | --- | --- | --- |
@@ -10,8 +10,17 @@
 | Seeds in which that was over the test's 80% | 15 | 15 |
 | Syncs of 800 ms: seeds in which three tries began no backup | 7 | 3 |
 
-**Cause.** Not traced. In the seed that was read, the backup was refused because a shard had no leader.
+**Cause.** A leader steps down after 700 ms without an acknowledgement, and acknowledgements wait for the followers' disks. It allowed for slow disks only if its own election had been slow.
+So when the disks slowed down later, every leader stepped down, though nobody could do better. The election and the hand-back that followed each took several syncs in a row.
 
-**Tried.** A pause of a second between the backup's tries left 4 and 1 such seeds. Nothing was changed in the product.
+**Fix.** A leader whose round is stuck on its followers asks them for a renewal, which waits for no disk. If they answer, they are alive and slow, and it allows twice as long as they have taken so far.
+A leader that is stuck on its own disk still steps down. A pause between the backup's tries, which was tried first, only hid some of it.
 
-**Test.** `SlowCommitsTest.andNearlyAlways` and `aBackupAlwaysBeginsWithinAFewTries` keep the old limits over 31 seeds, and are expected to fail. Beside them, every seed must complete its sale and have a lease for 60% of the time, and 24 must begin a backup. Those floors are lower than the old limits, and only guard against its getting worse.
+| With the fix | |
+| --- | --- |
+| Syncs of 1,200 ms, 150 seeds: the share of 50 s with a lease | 92% to 100% |
+| Syncs of 800 ms, 299 seeds: three tries began no backup | 2 |
+
+**What is left.** In those two seeds one shard had no leader at that moment, and the three tries came within 6 ms. That wasn't traced. The likely cause is a leader whose own sync ended most of a sync after its followers', which looks like a stuck disk.
+
+**Test.** `SlowCommitsTest` keeps the old limits over 31 seeds. The suite `false-alarms` counts the elections, and finds the planted bug `slow-followers-depose`.

@@ -14,3 +14,8 @@ plant silence-never-short failover raft/LeaderWatch 'LEAST_SILENCE_MS = 275' 'LE
 plant gaps-forgotten false-alarms raft/LeaderWatch 'if (expectsMore) {' 'if (false) {'
 plant every-closing-believed false-alarms raft/LeaderWatch 'loop.nowMs() - closedMs >= CLOSINGS_APART_MS' true
 plant slow-followers-depose false-alarms raft/Consensus 'patience.onFollowersSlow();' ''
+
+# Taking over open calls.
+plant every-call-is-young aged-calls gateway/CallSafety 'unusedMs + Math.min(replayWindowMs, MAX_REPLAY_WINDOW_MS)' 'Long.MAX_VALUE'
+plant dates-not-compared aged-calls gateway/KeyAges 'dateMs > bound.latestDateMs' true
+plant unbriefed-captures-unused early-captures gateway/InFlightCall ' && !wasUnanswered' ' && false'

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.consensus.AgedCalls;
 import pay.tessaly.simulation.consensus.DeadPeer;
 import pay.tessaly.simulation.consensus.FalseAlarms;
 import pay.tessaly.simulation.consensus.OneFailing;
@@ -55,6 +56,9 @@ public final class ConsensusSuites {
                                 world -> List.of(new CloseCalls(world), new ReplicasAgree(world)),
                                 FeatureLevel.V0_4),
                         20),
+                new Listed(
+                        new Suite("aged-calls", AgedCalls::shape, world -> payments(world, 150, new AgedCalls(world))),
+                        4),
                 new Listed(new Suite("dead-peer", ConsensusSuites::threeNodes, ConsensusSuites::deadPeer), 20),
                 new Listed(
                         new Suite(
