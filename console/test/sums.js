@@ -137,6 +137,21 @@ export function sumTests() {
     await api("POST", "/v1/checkouts/keys-held/cancel?wait=60");
   });
 
+  test("a period's summary has a sale's gross amount, its funding and the card's part", async () => {
+    const legs = [{ seller: "summed", amount: 7700, funding: [{ source: "coupon", amount: 2300 }] }];
+    await sell("summed", { currency: "NZD", legs });
+    await visit("ledger");
+    await press("Sum up a period");
+    await page.getByLabel("First day").fill("2020-01-01");
+    await page.getByLabel("Last day").fill("2099-12-31");
+    await press("Sum up");
+    for (const text of ["The period isn't over", "NZ$77.00", "NZ$23.00", "NZ$54.00"]) {
+      await see(text);
+    }
+    await press("Download CSV");
+    await see("summary-2020-01-01-to-2099-12-31.csv is downloaded");
+  });
+
   test("a full refund gives back no more than it showed", async () => {
     const legs = ["early", "late"].map((seller) => ({ seller, amount: 1000 }));
     await sell("grown", { capture: "manual", legs }, 0);

@@ -25,6 +25,8 @@ final class SplitCheck {
         Map<String, Contents.Stored> latest = new LinkedHashMap<>();
         Contents.Stored.from(0, history).forEach(record -> latest.put(record.key(), record));
         latest.remove(ShardHistory.NO_KEY);
+        // The audit feed reads every shard, and would list a copy twice.
+        latest.values().removeIf(record -> record.kind() == Stored.ACT);
         HashSlice slice = requireNonNull(ownership.heir(ownership.lastHeir())).slice();
         byChild.put(ownership.lastHeir(), new Gift(slice, before, latest));
     }
