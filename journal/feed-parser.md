@@ -44,6 +44,20 @@ A rate limit may refuse every request that follows another, so those are tried a
 The pauses first ended after 3.75 s, so a feed that allowed one request in 5 s never gave a row. A 429 is now outwaited for a minute, and a slower limit still stops the feed.
 A node's check of the gateway's identity and its canaries take one unconfirmed page, since each checks what it sees in another way.
 
+## What survives a collection
+
+The feed's buffers were 60% of what survived a young collection. Three things now keep less.
+
+- A page waits for the request that vouches for it. It waited as 170,000 objects, and is now one array of cells.
+- The reader's cache keeps rows for 15 s. It now keeps them in blocks that it uses again (`RowBlocks`).
+- A shard keeps only those rows of a batch that didn't match at once.
+
+We expected the array of cells to save CPU too, and it doesn't. In `MatchingCostBenchmark`, three runs each in turn on a busy machine, reading and sorting a row took 1,267, 1,025 and 827 ns before, and 1,218, 942 and 1,006 after.
+Each cell is now copied once more, and still becomes a string. What survives a collection wasn't measured again.
+
+Two things weren't built. Matching a row from its bytes needs a second reader of references and a second fingerprint, and could save at most 3 µs a checkout.
+Dealing the pages to several nodes would spread those same 3 µs, but then the loss of any of them would stall the feed.
+
 ## What went wrong
 
 - The old fuzz test failed at once on a quoted carriage return. FastCSV 4.1.0 runs such a row into the next, which had been [a reason to write a parser](bugs/quoted-carriage-return-stops-the-feed.md). Release 4.4.1 of the library reads it rightly.

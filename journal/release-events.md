@@ -17,7 +17,7 @@ and [gave a refund before an earlier release](bugs/refund-comes-before-earlier-r
 
 ## How it works
 
-The ledger numbers its releases (`UntoldReleases`), and its leader carries them over (`ReleaseCourier`). The checkout's shard records each once, and not before its sale has an event (`ReleaseEvents`).
+The ledger knows which stretch of its history has untold releases (`UntoldReleases`), and its leader carries them over (`ReleaseCourier`). The checkout's shard records each once, and not before its sale has an event (`ReleaseEvents`).
 
 The courier alone isn't enough, since it goes ten times a second and a refund can be quicker. So two more ways lead to the same command:
 
@@ -27,7 +27,7 @@ The courier alone isn't enough, since it goes ten times a second and a refund ca
 
 ## Cost
 
-Each release takes one more record with a key on each of the two shards, and a release by call one more commit. A checkout without deferred funds pays nothing. We didn't measure the rate of releases again.
+Each release takes [one more record](short-records.md) with a key, on its checkout's shard, and a release by call one more commit. A checkout without deferred funds pays nothing. We didn't measure the rate of releases again.
 A release gets 504 while its checkout's shard is down or held by a backup. If such a shard holds 20,000 releases back, the events of the ledger shard's later ones wait too.
 
 `ReleaseOrder` stays, for the releases that are in ledger histories already.

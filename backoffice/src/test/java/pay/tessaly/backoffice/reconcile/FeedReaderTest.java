@@ -211,16 +211,7 @@ class FeedReaderTest {
                 then.accept(LongStream.rangeClosed(afterSeq + 1, answers[0]++ == cutAnswer ? 1 : 2)
                         .mapToObj(seq -> row(seq).next())
                         .iterator()));
-        List<Long> ends = new ArrayList<>();
-
-        for (; loop.nowMs < 3000; loop.nowMs += 100) {
-            FeedSlice slice = reader.slice(0, 0);
-            if (slice.endAgeMs() != FeedSlice.NOT_AT_END) {
-                ends.add(slice.lastSeq());
-            }
-        }
-
-        assertThat(ends).containsOnly(2L);
+        assertThat(endsShown(reader, 3000)).containsOnly(2L);
     }
 
     /** Every page is cut between two rows, or after its header. */
@@ -232,15 +223,7 @@ class FeedReaderTest {
                 .mapToObj(seq -> row(seq).next())
                 .iterator()));
 
-        List<Long> ends = new ArrayList<>();
-        for (; loop.nowMs < 40_000; loop.nowMs += 100) {
-            FeedSlice slice = reader.slice(0, 0);
-            if (slice.endAgeMs() != FeedSlice.NOT_AT_END) {
-                ends.add(slice.lastSeq());
-            }
-        }
-
-        assertThat(ends).containsOnly(20L);
+        assertThat(endsShown(reader, 40_000)).containsOnly(20L);
     }
 
     @Test
@@ -307,5 +290,16 @@ class FeedReaderTest {
         unanswered.remove().accept("no answer");
         askFromFarApart(reader);
         assertThat(unanswered).hasSize(FeedReader.MAX_PAGES_IN_FLIGHT);
+    }
+
+    private List<Long> endsShown(FeedReader reader, long untilMs) {
+        List<Long> ends = new ArrayList<>();
+        for (; loop.nowMs < untilMs; loop.nowMs += 100) {
+            FeedSlice slice = reader.slice(0, 0);
+            if (slice.endAgeMs() != FeedSlice.NOT_AT_END) {
+                ends.add(slice.lastSeq());
+            }
+        }
+        return ends;
     }
 }
