@@ -94,11 +94,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                 : ifNew;
         Consumer<GatewayOperation> ifShown =
                 shown -> writeUnlessItFails(exchange, shard, booking(exchange, transfer, shown), then, () -> {
-                    if (shown.traceStatus() != Trace.Status.DECLINED) {
-                        throw Problem.unavailable(
-                                "the gateway took this before the restore, and the books have yet to catch up;"
-                                        + " send it again under the same id, a refund after its checkout");
-                    }
+requireDeclined(shown);
                     if (!RecoveryStage.of(exchange.placement()).hasResumed()) {
                         throw Problem.of(Verdict.NEVER_MADE);
                     }
@@ -119,7 +115,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
         ifUnknown(exchange, shard, find(FullRefund.key(all.checkout(), all.id())), asNew, () -> {
             exchange.read(shard, new Query.Find(all.checkout(), Query.Until.KNOWN, 0), saved -> {
                 Order order = Checkout.read(all.checkout(), saved).order();
-                List<Command> bookings = new ArrayList<>();
+                List<ShownPart> bookings = new ArrayList<>();
                 Fanout.forEach(
                         FullRefund.partIds(all, order).entrySet(),
                         (part, done) -> findPart(exchange, all, part.getKey(), part.getValue(), bookings::add, done),
@@ -137,34 +133,45 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
         });
     }
 
+    private record ShownPart(GatewayOperation shown, Command booking) {}
+
     private void findPart(
             Exchange exchange,
             CheckoutCommand.RefundAll all,
             String seller,
             String id,
-            Consumer<Command> ifShown,
+            Consumer<ShownPart> ifShown,
             Runnable done) {
         searchAll(exchange, new OperationRef(OperationRef.Kind.REFUND, all.checkout(), id, 1), found -> {
             found.stream()
                     .max(GatewayOperation.FURTHEST_LAST)
-                    .map(shown -> booking(
+                    .map(shown -> new ShownPart(shown, booking(
                             exchange,
                             new CheckoutCommand.AskRefund(all.checkout(), id, seller, grossOf(shown), all.note()),
-                            shown))
+                            shown)))
                     .ifPresent(ifShown);
             done.run();
         });
     }
 
-    /** A part that finds no room was declined, and other refunds have taken its place. */
-    private void bookParts(Exchange exchange, Shard shard, List<Command> bookings, Runnable then) {
-
+    /** Other refunds may have taken the place of a part that was declined. */
+    private void bookParts(Exchange exchange, Shard shard, List<ShownPart> bookings, Runnable then) {
         Fanout.forEach(
                 bookings,
-                (booking, done) -> writeUnlessItFails(exchange, shard, booking, _ -> done.run(), () -> {
+                (part, done) -> writeUnlessItFails(exchange, shard, part.booking(), _ -> done.run(), () -> {
+requireDeclined(part.shown());
                     throw Problem.of(Verdict.ID_REUSED);
                 }),
                 then);
+    }
+
+    /** For what the books have no room for. If the gateway took it, they will, as when an earlier refund has failed again. */
+    private static void requireDeclined(GatewayOperation shown) {
+                    if (shown.traceStatus() != Trace.Status.DECLINED) {
+                        throw Problem.unavailable(
+                                "the gateway took this before the restore, and the books have yet to catch up;"
+                                        + " send it again under the same id, a refund after its checkout");
+                    }
     }
 
     private static boolean hasTermsOf(Transfer transfer, GatewayOperation shown) {

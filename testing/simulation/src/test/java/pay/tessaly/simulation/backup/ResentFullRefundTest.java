@@ -124,6 +124,35 @@ class ResentFullRefundTest {
         assertThat(refunded()).isEmpty();
     }
 
+    @Test
+    void waitsForAnEarlierRefundToFailAgain() {
+        shop.sell("c", "a");
+        shop.backUp();
+        String earlier = "/v1/checkouts/c/refunds/earlier";
+        String terms = "{\"seller\": \"a\", \"amount\": 100}";
+        shop.world.gateway().setWeather(Weather.parse("{\"decline_refund\": 1}"));
+        assertThat(shop.call("PUT", earlier + "?wait=5", terms).text("status")).isEqualTo("failed");
+        shop.world.gateway().setWeather(Weather.INSTANT);
+        refundAll();
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        // The request's own search is answered, and the booked refund's is not.
+        int[] searches = {0};
+        shop.world
+                .gateway()
+                .intercept(request -> request.target().matches(".*earlier(:|%3A)1") && ++searches[0] > 1 ? Shop.DOWN : null);
+        assertThat(shop.call("PUT", earlier, terms).text("status")).isEqualTo("pending");
+        List<Reply> replies = new ArrayList<>();
+        shop.world.client().call("PUT", PATH, BODY, replies::add);
+        shop.world.time().passMs(2000);
+        shop.world.gateway().intercept(_ -> null);
+
+        assertThat(replies).map(Reply::status).containsExactly(503);
+        Reply again = refundAll();
+        assertThat(again.text("status") + ' ' + again.number("amount")).isEqualTo("succeeded 1000");
+        assertThat(refunded()).containsExactly(1000L);
+    }
+
     private Reply refundAll() {
         return shop.call("PUT", PATH, BODY);
     }
