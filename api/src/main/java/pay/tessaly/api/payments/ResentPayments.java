@@ -94,7 +94,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                 : ifNew;
         Consumer<GatewayOperation> ifShown =
                 shown -> writeUnlessItFails(exchange, shard, booking(exchange, transfer, shown), then, () -> {
-requireDeclined(shown);
+                    requireDeclined(shown);
                     if (!RecoveryStage.of(exchange.placement()).hasResumed()) {
                         throw Problem.of(Verdict.NEVER_MADE);
                     }
@@ -145,10 +145,13 @@ requireDeclined(shown);
         searchAll(exchange, new OperationRef(OperationRef.Kind.REFUND, all.checkout(), id, 1), found -> {
             found.stream()
                     .max(GatewayOperation.FURTHEST_LAST)
-                    .map(shown -> new ShownPart(shown, booking(
-                            exchange,
-                            new CheckoutCommand.AskRefund(all.checkout(), id, seller, grossOf(shown), all.note()),
-                            shown)))
+                    .map(shown -> new ShownPart(
+                            shown,
+                            booking(
+                                    exchange,
+                                    new CheckoutCommand.AskRefund(
+                                            all.checkout(), id, seller, grossOf(shown), all.note()),
+                                    shown)))
                     .ifPresent(ifShown);
             done.run();
         });
@@ -159,7 +162,7 @@ requireDeclined(shown);
         Fanout.forEach(
                 bookings,
                 (part, done) -> writeUnlessItFails(exchange, shard, part.booking(), _ -> done.run(), () -> {
-requireDeclined(part.shown());
+                    requireDeclined(part.shown());
                     throw Problem.of(Verdict.ID_REUSED);
                 }),
                 then);
@@ -167,11 +170,10 @@ requireDeclined(part.shown());
 
     /** For what the books have no room for. If the gateway took it, they will, as when an earlier refund has failed again. */
     private static void requireDeclined(GatewayOperation shown) {
-                    if (shown.traceStatus() != Trace.Status.DECLINED) {
-                        throw Problem.unavailable(
-                                "the gateway took this before the restore, and the books have yet to catch up;"
-                                        + " send it again under the same id, a refund after its checkout");
-                    }
+        if (shown.traceStatus() != Trace.Status.DECLINED) {
+            throw Problem.unavailable("the gateway took this before the restore, and the books have yet to catch up;"
+                    + " send it again under the same id, a refund after its checkout");
+        }
     }
 
     private static boolean hasTermsOf(Transfer transfer, GatewayOperation shown) {

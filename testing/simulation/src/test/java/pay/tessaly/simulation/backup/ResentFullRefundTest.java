@@ -140,7 +140,8 @@ class ResentFullRefundTest {
         int[] searches = {0};
         shop.world
                 .gateway()
-                .intercept(request -> request.target().matches(".*earlier(:|%3A)1") && ++searches[0] > 1 ? Shop.DOWN : null);
+                .intercept(request ->
+                        request.target().matches(".*earlier(:|%3A)1") && ++searches[0] > 1 ? Shop.DOWN : null);
         assertThat(shop.call("PUT", earlier, terms).text("status")).isEqualTo("pending");
         List<Reply> replies = new ArrayList<>();
         shop.world.client().call("PUT", PATH, BODY, replies::add);

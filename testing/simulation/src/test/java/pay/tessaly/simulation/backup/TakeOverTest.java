@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
@@ -192,15 +193,50 @@ class TakeOverTest {
             shown = world.client().get(path);
         }
         assertThat(shown).isNotEqualTo(before);
+        loseAllWithTheirUploads();
+        world.gateway().intercept(_ -> Shop.DOWN);
+        operator.start(operator.takeOver(() -> {}), 3);
+
+        assertThat(world.client().get(path)).isEqualTo(shown);
+    }
+
+    @Test
+    void aLostOrderThatIsRepeatedUsesItsHold() {
+        loseAnOrderThatHasItsHold("tok");
+
+        shop.sell("c", "a");
+        assertThat(shop.made(OperationType.AUTHORIZATION)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "lost-order-lends-its-hold", withExceptions = AssertionError.class)
+    void anOrderWithAnotherCardDoesNotUseThatHold() {
+        loseAnOrderThatHasItsHold("tok_other");
+
+        shop.order("c", "", "a");
+        world.time().passMs(60_000);
+        assertThat(shop.made(OperationType.CAPTURE))
+                .hasSizeLessThan(shop.made(OperationType.AUTHORIZATION).size());
+    }
+
+    private void loseAnOrderThatHasItsHold(String token) {
+        world.store().delay(1500, 1500);
+        String order = """
+                {"shopper": "u", "currency": "USD", "payment_method": "%s", "legs": [{"seller": "a", "amount": 1000}]}""";
+        world.client().call("PUT", "/v1/checkouts/c", order.formatted(token), _ -> {});
+        world.time().passMs(500);
+        loseAllWithTheirUploads();
+        loseAllAndRestore();
+        assertThat(shop.made(OperationType.AUTHORIZATION)).hasSize(1);
+        assertThat(shop.call("GET", "/v1/checkouts/c", "").status()).isEqualTo(404);
+    }
+
+    private void loseAllWithTheirUploads() {
         Set<String> stored = Set.copyOf(world.store().objects().keySet());
         world.machines().forEach(Machine::destroy);
         world.time().passMs(2000);
         world.store().objects().keySet().retainAll(stored);
         world.store().delay(1, 5);
-        world.gateway().intercept(_ -> Shop.DOWN);
-        operator.start(operator.takeOver(() -> {}), 3);
-
-        assertThat(world.client().get(path)).isEqualTo(shown);
     }
 
     private void loseAllAndRestore() {
