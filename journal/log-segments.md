@@ -22,5 +22,5 @@ On real nodes that didn't show. Each row below is one run at 6,000 a second, wit
 | No tick | 26.1 | 24.5 | 25.4 | |
 | With a [tick](tick.md) | 25.1 | 25.4 | | 23.5 |
 
-All are within the noise. Direct writes were removed, since some file systems refuse them, and the log would have needed two ways to write. They may pay at higher rates, where writes are larger.
+All are within the noise. Direct writes (9ed760a0) were removed, since some file systems refuse them, and the log would have needed two ways to write. They may pay at higher rates, where writes are larger.
 The write starts at the end of the turn, which costs no wait to speak of, so that on one core the writer can't take the CPU between two shards' appends. What did help is the tick itself.

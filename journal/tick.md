@@ -16,7 +16,7 @@ Both ticks come every 4 ms of the cluster's time of day. Between ticks the react
 | Hold the input (53bfe563) | HTTP, calls to shards, and their answers. Rounds start when they like | 4.1 | 2.9 | 25 / 31 |
 | **Hold the rounds** (b13f0c9c, and `-DB=true` in the other) | HTTP and answers, and then all rounds | 2.7 | 1.2 | 23 / 28 |
 
-The figures are from `scripts/simulate.sh packets-3`, with 1,000 checkouts a second on each node and free CPU, so the times are the tick's price with none of its gain. The first option is simpler, and the comparison is a little
+The figures are from `scripts/simulate.sh packets-3`, with 1,000 checkouts a second on each node and free CPU, so the times are the tick's price with none of its gain. Without ticks a checkout costs 5.7 packets there. The first option is simpler, and the comparison is a little
 unfair to it: a simulated loop runs held HTTP as later tasks, behind the first rounds. Its one run on real nodes met a host that was too noisy to tell.
 
 **No output waits for a tick.** The first plan also flushed each HTTP connection once a tick. A gateway call would then have left up to a tick after its lease was checked, and needed a rule of its own.
@@ -53,7 +53,7 @@ Ramps, with the time that all 32 CPUs waited for the host:
 | | Yes, 6 | 17,033 | 309 | 40 / 79 | 78 / 176 |
 
 **The tick saves 12% to 15% of the CPU at half load, and adds no capacity.** Nor does it shorten the wait. The same build carried 14,700 and 19,367 in two runs, so none of the differences in capacity counts.
-It stays because it sends far fewer packets and syncs, which cost more on separate machines than here. That gain hasn't been measured.
+It stays because it makes fewer packets and syncs, which cost more on separate machines than here. That gain hasn't been measured.
 
 | Also tried, on a host that made the CPUs wait 106 to 132 s | us at 7,700 | Added p50 / p99 |
 | --- | --- | --- |
