@@ -22,8 +22,7 @@ Netty's HTTP/1.1 codec, in a separate run with bursts of 25, cost 30 / 23 us: it
 The second row won. Netty's writer takes several buffers and promises for each frame, and its connection layer keeps a
 state machine and a flow controller for each stream. Our messages are whole, so a stream is one small object, and it
 needs no guard against rapid resets, which would disconnect honest clients in a brownout. The price is about 300 lines
-of our own for frame headers, settings and send windows. Netty still parses and checks everything that a peer sends.
-Any protocol error ends the connection, not just the stream.
+of our own for frame headers, settings and send windows. Netty parsed and checked everything that a peer sent, [until 0.5](#frames-and-hpack-on-byte-arrays).
 
 With full bursts, the profile's largest item was preparing and encoding headers: 43% of the client. Keeping each
 field's latest value, for one look-up a field in place of three, took the client from 2.1-2.2 us to 1.6-1.9 us and the
@@ -47,6 +46,26 @@ rate, building its requests included, in two 5 s windows:
 A short nap is just one more wake-up. A 2 ms nap saves about 24 us a checkout but can add 2 ms at every hop, and a loop
 that is short of CPU batches by itself. It was removed. It was not tried in a whole node, where peers and the disk wake
 the loop too. The simulator's timers have 1 ms slots; wider ones would make a node look cheaper than it is.
+
+## Frames and HPACK on byte arrays
+
+Once a saturated node batched its calls, the codec was its largest stage: 44 of 327 us a checkout, for eight exchanges. Netty read each byte through a buffer's checks,
+built a hash table for each message, checked again the fields that came from HPACK's table, and hashed each outgoing name without regard to case.
+
+| Option | us a checkout: `sale.json`; `sale-real.json`, with Huffman coding |
+| --- | --- |
+| Netty's frame reader and HPACK | 43.8; 51.8. Both runs were overloaded, and paid for refusals too |
+| `FrameReader`, `HpackDecoder` and `HpackEncoder` on arrays (804910d8) | 21.2 and 18.1; 23.6 |
+| **The same, with outgoing frames gathered in an array too** (f5b45886) | 14.0; 17.7. These runs also had the reactors' tick |
+
+[The runs](json.md#in-a-node) are listed with the other stages. Netty's HPACK classes are private to it and work only on its buffers, so they couldn't be tuned. No other library was tried.
+Huffman decoding takes 1.4 us a checkout, with one look-up for each usual character. The largest item left was the cache miss on a call that has waited for the gateway, at about 2 us.
+
+`CodecFuzzTest` gives both readers the same random and damaged connections, with padding, priorities, CONTINUATION frames, Huffman coding and changes of the table's size, and compares every event.
+It showed that we had twice guessed wrongly how Netty counts the small frames of a header block. In 400,000 connections the two then differed 14 times: a `%` in a bad field breaks the formatting of Netty's own error message,
+so it closes the connection where we reset the stream. One difference is on purpose: a frame that is too short for its flags ends the connection, since a skipped header block would leave the two tables different.
+
+TLS was already BoringSSL's, and is unchanged. On `sale-real.json` at 5,000 it takes 30 of 419 us, between nodes too. The library's native code is 11 us of that, and the rest is copies, allocation and Netty's handler.
 
 ## The simulated gateway
 

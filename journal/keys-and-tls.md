@@ -6,7 +6,7 @@ Every request checks a key, at about 100,000 requests a second, so a node can't 
 settings, which every node has. Settings are stored, gossiped and backed up in the clear, and that decided the rest.
 
 - A key has 256 random bits and is stored as its SHA-256. A slow hash protects guessable passwords, which these aren't.
-  A request costs one hash and one look-up in a map that its lane rebuilds when the settings change.
+  A request costs one hash and one look-up in a map that its lane rebuilds when the settings change. Since 0.5, [a key that equals the last one](json.md#in-a-node) needs neither.
 - The webhook secret must be read back, so it is encrypted with a key from `TPAY_CLUSTER_SECRET`. Deriving that from the
   first webhook secret would have broken as soon as an operator updated the variable.
 - The router resends commands, and a copy can arrive seconds late. With "delete the setting" as revocation, a late copy of
