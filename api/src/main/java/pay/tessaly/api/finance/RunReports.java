@@ -9,12 +9,14 @@ import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
+import pay.tessaly.backoffice.payouts.OtherHoldings;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.statement.LedgerQuery;
@@ -38,24 +40,30 @@ public final class RunReports {
                 () -> BalanceRoutes.sumShards(
                         exchange,
                         new Query.ShardTotals(),
-                        byCurrency -> exchange.json(200, json -> {
-                            Progress sum = Progress.sum(steps);
-                            RunRoutes.show(exchange, terms, json);
-                            RunRoutes.show("due", sum.of(Progress.Fate.PENDING), json);
-                            RunRoutes.show("held", sum.of(Progress.Fate.HELD), json);
-                            showCover(
-                                    sum.of(Progress.Fate.PENDING).amount(),
-                                    byCurrency.getOrDefault(terms.currency(), Totals.ofAllAccounts()),
-                                    json);
-                        })));
+                        byCurrency -> OtherHoldings.readAll(
+                                exchange.reactor(),
+                                terms.currency(),
+                                held -> exchange.run(() -> exchange.json(200, json -> {
+                                    Progress sum = Progress.sum(steps);
+                                    RunRoutes.show(exchange, terms, json);
+                                    RunRoutes.show("due", sum.of(Progress.Fate.PENDING), json);
+                                    RunRoutes.show("held", sum.of(Progress.Fate.HELD), json);
+                                    showCover(
+                                            sum.of(Progress.Fate.PENDING).amount(),
+                                            byCurrency.getOrDefault(terms.currency(), Totals.ofAllAccounts()),
+                                            held,
+                                            json);
+                                })))));
     }
 
-    /** What a source has paid for a sale never reaches a gateway. Payouts and refunds that are under way have their share of it first. */
-    private static void showCover(BigInteger due, Totals totals, JsonGenerator json) {
+    /** What a source has paid for a sale never reaches a gateway. Payouts and refunds that are under way have their share of it first, and a retired gateway pays nothing. */
+    private static void showCover(BigInteger due, Totals totals, Holdings held, JsonGenerator json) {
         BigInteger available = Stream.of(Account.CLEARING, Account.IN_TRANSIT, Account.REFUNDS_DUE)
                 .map(totals::balance)
                 .reduce(BigInteger.ZERO, BigInteger::add)
-                .negate();
+                .negate()
+                .subtract(BigInteger.valueOf(
+                        held.retired().places().mapToLong(held::at).sum()));
         json.writeNumberProperty("available", available)
                 .writeNumberProperty("pay_in", due.subtract(available).max(BigInteger.ZERO));
     }

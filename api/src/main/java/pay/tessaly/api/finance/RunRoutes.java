@@ -24,6 +24,7 @@ import pay.tessaly.money.finance.Schedule;
 import pay.tessaly.money.finance.Tally;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Verdict;
 import tools.jackson.core.JsonGenerator;
 
 /** Payout runs and their schedules. */
@@ -47,10 +48,14 @@ public final class RunRoutes {
     private static void start(Exchange exchange) {
         String id = id(exchange, Run.MAX_ID_CHARS);
         exchange.key().limits().requireNone("start a payout run, which pays any balance");
-        write(
-                exchange,
-                new FinanceCommand.StartRun(
-                        id, terms(exchange, exchange.body(Set.of("currency", "minimum", "gateway")))));
+        Terms terms = terms(exchange, exchange.body(Set.of("currency", "minimum", "gateway")));
+        Runnable requirePayer = () -> {
+            if (GatewayRoster.of(exchange.placement()).payers(terms.gateway()).isEmpty()) {
+                throw Problem.of(Verdict.GATEWAY_RETIRED);
+            }
+        };
+        new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.RUN.of(id)))
+                .check(requirePayer, _ -> true, () -> write(exchange, new FinanceCommand.StartRun(id, terms)));
     }
 
     private static void cancel(Exchange exchange) {

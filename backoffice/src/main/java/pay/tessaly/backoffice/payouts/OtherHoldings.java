@@ -34,6 +34,11 @@ public final class OtherHoldings {
                 && placement.featureLevel().atLeast(FeatureLevel.V0_5);
     }
 
+    /** For a reader that is no ledger shard. */
+    public static void readAll(Reactor reactor, String currency, Consumer<Holdings> then) {
+        read(reactor, Shard.DIRECTORY_ID, currency, then);
+    }
+
     /** @param then runs once, and at once if nobody need be asked */
     public static void read(Reactor reactor, int payingShard, String currency, Consumer<Holdings> then) {
         Placement placement = reactor.view().newest();

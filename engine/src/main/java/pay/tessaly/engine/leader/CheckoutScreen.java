@@ -54,13 +54,18 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
                 && orchestrator.find(key) == null) {
             return untilCaptured(checkout);
         }
-        return isAtRetiredGateway(asked.checkout()) && orchestrator.find(key) == null ? RETIRED : refusalIfPaused(key);
+        return isAtRetiredGateway(asked.checkout(), asked.seller()) && orchestrator.find(key) == null
+                ? RETIRED
+                : refusalIfPaused(key);
     }
 
-    private boolean isAtRetiredGateway(String id) {
+    /** @param seller empty for all legs. One with no card part needs no gateway */
+    private boolean isAtRetiredGateway(String id, String seller) {
         return GatewayRoster.of(view.newest()).all().stream().anyMatch(GatewayEntry::isRetired)
                 && orchestrator.find(id) instanceof Checkout checkout
-                && checkout.order().needsCard()
+                && checkout.order().legs().stream()
+                        .anyMatch(leg -> leg.card() > 0
+                                && (seller.isEmpty() || leg.seller().equals(seller)))
                 && isRetired(checkout.gateway(), id);
     }
 
@@ -97,7 +102,9 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
                         .anyMatch(seller -> isBeingCaptured(checkout, seller))) {
             return untilCaptured(checkout);
         }
-        return isAtRetiredGateway(asked.checkout()) ? RETIRED : pauseOf(Saga.key(asked.checkout(), asked.id()));
+        return isAtRetiredGateway(asked.checkout(), asked.seller())
+                ? RETIRED
+                : pauseOf(Saga.key(asked.checkout(), asked.id()));
     }
 
     /** For a full refund that isn't refused. */

@@ -190,6 +190,14 @@ class GatewayResourceTest {
 
         assertThat(put("/v1/gateways/gateway-1", "{'state':'retired'}").text("state"))
                 .isEqualTo("retired");
+        assertThat(world.client()
+                        .get("/v1/payout-run-preview?currency=USD")
+                        .path("available")
+                        .asLong())
+                .isEqualTo(1000);
+        assertThat(put("/v1/payout-runs/r", "{'currency':'USD','gateway':'gateway-1'}")
+                        .text("code"))
+                .isEqualTo("gateway_retired");
         String refund = "{'seller':'s','amount':10}";
         assertThat(put("/v1/checkouts/held/refunds/r", refund).text("code")).isEqualTo("gateway_retired");
         assertThat(put("/v1/sellers/s/payouts/p", "{'currency':'USD','amount':5,'gateway':'gateway-1'}")
