@@ -103,6 +103,32 @@ class CartsIT {
     }
 
     @Test
+    void financesActsAndChangesOfSettingsAreListed() throws Exception {
+        Connection eve = admin.actingFor("eve");
+        for (String call : List.of(
+                "PUT /v1/sellers/e/adjustments/a {'debit':'platform:fees','credit':'seller:e:payable','currency':'CHF','amount':1,'reason':'x'}",
+                "PUT /v1/sellers/e/payout-holds/h {'reason':'papers'}",
+                "DELETE /v1/sellers/e/payout-holds/h ",
+                "PUT /v1/payout-runs/run {'currency':'CHF','minimum':1}",
+                "PUT /v1/webhooks/w {'url':'" + urls.getFirst() + "/healthz','types':['break.opened']}",
+                "DELETE /v1/webhooks/w ")) {
+            String[] words = call.split(" ", 3);
+            eve.send(words[0], words[1], json(words[2]));
+        }
+
+        SmallCluster.await(
+                "the settings' changes are filed", () -> typesBy("eve").size() >= 6);
+        assertThat(typesBy("eve"))
+                .containsExactlyInAnyOrder(
+                        "adjustment.posted",
+                        "hold.placed",
+                        "hold.released",
+                        "run.started",
+                        "webhook.changed",
+                        "webhook.removed");
+    }
+
+    @Test
     void aKeyMovesNoMoreThanItsLimit() throws Exception {
         put(admin, "/v1/checkouts/big", ORDER.formatted("{'seller':'c','amount':5000}"));
         try (Connection limited = withKey("{'name':'limited','scope':'admin','max_amount':{'usd':500}}")) {
