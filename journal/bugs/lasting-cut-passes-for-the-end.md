@@ -7,7 +7,7 @@
 **Cause.** The end rested on two answers, and a fault that lasts spoils both. A feed whose first row had gone counted as a new and empty one.
 
 **Fix.** The end also needs a request for one later row alone to find none. A cap on a page's bytes or time can't cut that answer short. It counts only if the gateway gives the last row that was read, both before and after it. With only the later of those, 2 of 64 seeds failed, as would be expected of outages that end between the two requests.
-A feed that has had rows counts as empty only if the gateway has also forgotten the operation of one of them. Both cases show as `feed_unreadable`.
+A feed that has had rows counts as empty only if the gateway has also forgotten the operation of one of them. The reader saves such an id for its successors, since the first row may be a fee, which a read by id needn't show. Both cases show as `feed_unreadable`.
 
 **What stays is a limit of the gateway,** and is among the guarantees' assumptions. Take an adapter that gives every row up to some `seq`, and withholds the later ones from every request. Each of its answers has the bytes that a true feed of that length would give, so no reader can tell the two apart.
 
