@@ -31,10 +31,10 @@ final class Assets {
     static final List<String> NAMES = Stream.of("""
             index.html icon.svg shell.css parts.css pages.css
             main.js types.js sign-in.js api.js dom.js format.js icons.js parts.js chart.js dialog.js pulse.js actions.js
-            once.js refunded.js legs.js download.js holds.js amounts.js toasts.js
+            once.js refunded.js legs.js download.js holds.js amounts.js toasts.js shares.js
             pages/overview.js pages/checkouts.js pages/checkout.js pages/timeline.js pages/sellers.js pages/payouts.js
             pages/ledger.js pages/reconciliation.js pages/cluster.js pages/sandbox.js pages/pending.js
-            pages/summary.js
+            pages/summary.js pages/gateways.js
             pages/refunds.js pages/search.js pages/run.js pages/breaks.js pages/statement.js pages/chargebacks.js
             """.strip().split("\\s+")).toList();
 
