@@ -142,6 +142,12 @@ public final class World {
         return Optional.ofNullable(byAddress.get(address));
     }
 
+    /** Whether each shard is led by its preferred node. After the founding that can take seconds. */
+    public boolean areLeadersInPlace() {
+        return placement().orElseThrow().shards().stream()
+                .allMatch(shard -> machine(shard.node(shard.preferred())).leads(shard.id()));
+    }
+
     public Machine machine(String name) {
         return requireNonNull(byName.get(name));
     }
