@@ -139,13 +139,13 @@ export function sumTests() {
 
   test("a period's summary has a sale's gross amount, its funding and the card's part", async () => {
     const legs = [{ seller: "summed", amount: 7700, funding: [{ source: "coupon", amount: 2300 }] }];
-    await sell("summed", { currency: "NZD", legs });
+    await sell("summed", { currency: "HKD", legs });
     await visit("ledger");
     await press("Sum up a period");
     await page.getByLabel("First day").fill("2020-01-01");
     await page.getByLabel("Last day").fill("2099-12-31");
     await press("Sum up");
-    for (const text of ["The period isn't over", "NZ$77.00", "NZ$23.00", "NZ$54.00"]) {
+    for (const text of ["The period isn't over", "HK$77.00", "HK$23.00", "HK$54.00"]) {
       await see(text);
     }
     await press("Download CSV");
