@@ -75,6 +75,11 @@ class RestoredDetailsTest {
         List<String> before = details();
         shop.restoreAndPromote();
         sell.run();
+        if (isSaleLost) {
+            // Calls on it get 503 until it is looked up, 65 s after the promotion, and the client insists for only a
+            // minute.
+            shop.world.time().passMs(10_000);
+        }
         refund("second");
         shop.steps.resume("{}");
         shop.world.time().passMs(10_000);
