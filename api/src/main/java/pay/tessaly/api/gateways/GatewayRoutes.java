@@ -20,6 +20,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.TermsInForce;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import tools.jackson.core.JsonGenerator;
 
 /** Adds, changes, retires and lists gateways. */
@@ -37,7 +38,9 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
     private void put(Exchange exchange) {
         GatewayEdit edit = new GatewayEdit(exchange, links);
         exchange.requireLevel(FeatureLevel.V0_5);
-        if (StandbySetting.isOn(exchange.placement())) {
+        // A restore that has lost history may have lost gateways too.
+        if (StandbySetting.isOn(exchange.placement())
+                && RecoveryStage.of(exchange.placement()) != RecoveryStage.STANDBY) {
             throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
         }
         GatewayRoster roster = GatewayRoster.of(exchange.placement());

@@ -16,7 +16,10 @@ import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.CardGateway;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -230,6 +233,28 @@ class GatewayResourceTest {
         time.passMs(60_000);
         JsonNode status = world.client().get("/v1/reconciliation");
         assertThat(status.path("reconciled").asBoolean()).as("%s", status).isTrue();
+    }
+
+    @Test
+    void oneThatATrailingArchiveLacksIsAddedAgainBeforeThePromotion() {
+        Enabling.atOnce(world);
+        world.client().await("PUT", Enabling.PATH, Enabling.waiting(false));
+        time.passMs(15_000);
+        Runnable mend = world.store().cutOff(_ -> true);
+        put("/v1/gateways/c", CardGateway.resourceOf(2));
+        assertThat(whereabouts(sell("x", methods("c t")))).isEqualTo("completed at c");
+        world.machines().forEach(Machine::destroy);
+        mend.run();
+        ArchiveOperator operator = new ArchiveOperator(world);
+        operator.start(operator.takeOver(() -> {}), 3);
+        assertThat(world.client().await("GET", "/v1/gateways/c", "").status()).isEqualTo(404);
+
+        assertThat(put("/v1/gateways/c", CardGateway.resourceOf(2)).status()).isEqualTo(200);
+        new RestoreSteps(world).promote();
+        sell("x", methods("c t"));
+        time.passMs(120_000);
+        assertThat(whereabouts(checkout("x"))).isEqualTo("completed at c");
+        assertThat(madeAt(2)).containsExactly(OperationType.AUTHORIZATION, OperationType.CAPTURE);
     }
 
     @Test
