@@ -6,6 +6,7 @@
 
 **Cause.** All gateways shared one estimate of how long an answer takes, which the fast one pulled down.
 
-**Fix.** Each gateway has its own timeouts.
+**Fix.** Each gateway has its own timeouts. That alone left 1 checkout of 2,716 late, at 70 s, just after the gateway had slowed. Orders then pass it over, so a reactor has too few calls to learn from.
+Our first guess was that the health probes used up the one long wait, but mending that left 2 late. Now the reactors also share their node's mean of the last second.
 
-**Test.** None of its own. A scheduler now knows only one gateway, so there is nothing left to share.
+**Test.** None in the build. It takes minutes on real processes.

@@ -42,11 +42,16 @@ public final class CallTimeouts {
     /** What a probe has found, since other kinds are likely as slow. Any kind's answers bring it down, as a rare kind's wouldn't. */
     private double probedMs;
 
+/** See {@link GatewayHealth#latestMeanMs}. */
+private long nodesMeanMs;
+
     public CallTimeouts(Loop loop) {
         this.loop = loop;
     }
 
-    void setKeysOutlastCalls(boolean outlast) {
+    void setNodesMeanMs(long meanMs) { nodesMeanMs = meanMs; }
+
+void setKeysOutlastCalls(boolean outlast) {
         keysOutlastCalls = outlast;
     }
 
@@ -63,7 +68,7 @@ public final class CallTimeouts {
 
     private long timeoutMs(OperationRef.Kind kind) {
         Timer timer = timers.get(kind.ordinal());
-        double meanMs = Math.max(timer.meanMs, probedMs);
+        double meanMs = Math.max(timer.meanMs, Math.max(probedMs, (double) nodesMeanMs));
         // Giving up on a slow answer costs a look-up that is as slow, so kinds that have the time wait three means.
         double leastSpareMs = mostMs(kind) > MAX_MS ? 2 * meanMs : meanMs;
         return Math.clamp((long) (meanMs + Math.max(leastSpareMs, 4 * timer.deviationMs)), MIN_MS, mostMs(kind));

@@ -40,7 +40,9 @@ public final class GatewayHealth {
     private final Silence ofAuthorizations = new Silence();
     private double answerMs;
     private long lastTrialMs = Long.MIN_VALUE;
-    private boolean hasAnswered;
+    private int recentAnswers;
+private long recentAnswerMs;
+private volatile long latestMeanMs;
     private volatile long downAtMs = NEVER;
     private volatile String fault = "";
 
@@ -48,7 +50,8 @@ public final class GatewayHealth {
         // After an outage of everything, the authorizations that it swallowed say nothing.
         boolean isBack = seen.answers > 0 && isSilent(nowMs);
         if (seen.answers > 0) {
-            hasAnswered = true;
+            recentAnswers += seen.answers;
+recentAnswerMs += seen.answerMs;
             answerMs += ((double) seen.answerMs / seen.answers - answerMs) / 8;
         }
         ofAll.add(seen.requests, seen.answers > 0, nowMs);
@@ -85,12 +88,20 @@ public final class GatewayHealth {
 
     /** Whether it has answered nothing since this was last asked. Out of turn, it must also owe an answer. */
     synchronized boolean needsProbe(boolean hasTurn) {
-        boolean wasQuiet = !hasAnswered;
-        hasAnswered = false;
+        boolean wasQuiet = recentAnswers == 0;
+if (!wasQuiet) { latestMeanMs = recentAnswerMs / recentAnswers; }
+recentAnswers = 0;
+recentAnswerMs = 0;
         return wasQuiet && (hasTurn || ofAll.requests > 0);
     }
 
-    /** @param found what is wrong with its address or key, or empty */
+    /**
+ * How long the node's latest answers took, or 0 for a gateway that is never probed. Once orders pass a slow gateway over, no one reactor
+ * has enough calls left to learn that.
+ */
+long latestMeanMs() { return latestMeanMs; }
+
+/** @param found what is wrong with its address or key, or empty */
     void setFault(String found) {
         fault = found;
     }
