@@ -42,16 +42,18 @@ public final class CallTimeouts {
     /** What a probe has found, since other kinds are likely as slow. Any kind's answers bring it down, as a rare kind's wouldn't. */
     private double probedMs;
 
-/** See {@link GatewayHealth#latestMeanMs}. */
-private long nodesMeanMs;
+    /** See {@link GatewayHealth#latestMeanMs}. */
+    private long nodesMeanMs;
 
     public CallTimeouts(Loop loop) {
         this.loop = loop;
     }
 
-    void setNodesMeanMs(long meanMs) { nodesMeanMs = meanMs; }
+    void setNodesMeanMs(long meanMs) {
+        nodesMeanMs = meanMs;
+    }
 
-void setKeysOutlastCalls(boolean outlast) {
+    void setKeysOutlastCalls(boolean outlast) {
         keysOutlastCalls = outlast;
     }
 

@@ -41,8 +41,8 @@ public final class GatewayHealth {
     private double answerMs;
     private long lastTrialMs = Long.MIN_VALUE;
     private int recentAnswers;
-private long recentAnswerMs;
-private volatile long latestMeanMs;
+    private long recentAnswerMs;
+    private volatile long latestMeanMs;
     private volatile long downAtMs = NEVER;
     private volatile String fault = "";
 
@@ -51,7 +51,7 @@ private volatile long latestMeanMs;
         boolean isBack = seen.answers > 0 && isSilent(nowMs);
         if (seen.answers > 0) {
             recentAnswers += seen.answers;
-recentAnswerMs += seen.answerMs;
+            recentAnswerMs += seen.answerMs;
             answerMs += ((double) seen.answerMs / seen.answers - answerMs) / 8;
         }
         ofAll.add(seen.requests, seen.answers > 0, nowMs);
@@ -89,19 +89,23 @@ recentAnswerMs += seen.answerMs;
     /** Whether it has answered nothing since this was last asked. Out of turn, it must also owe an answer. */
     synchronized boolean needsProbe(boolean hasTurn) {
         boolean wasQuiet = recentAnswers == 0;
-if (!wasQuiet) { latestMeanMs = recentAnswerMs / recentAnswers; }
-recentAnswers = 0;
-recentAnswerMs = 0;
+        if (!wasQuiet) {
+            latestMeanMs = recentAnswerMs / recentAnswers;
+        }
+        recentAnswers = 0;
+        recentAnswerMs = 0;
         return wasQuiet && (hasTurn || ofAll.requests > 0);
     }
 
     /**
- * How long the node's latest answers took, or 0 for a gateway that is never probed. Once orders pass a slow gateway over, no one reactor
- * has enough calls left to learn that.
- */
-long latestMeanMs() { return latestMeanMs; }
+     * How long the node's latest answers took, or 0 for a gateway that is never probed. Once orders pass a slow gateway over, no one reactor
+     * has enough calls left to learn that.
+     */
+    long latestMeanMs() {
+        return latestMeanMs;
+    }
 
-/** @param found what is wrong with its address or key, or empty */
+    /** @param found what is wrong with its address or key, or empty */
     void setFault(String found) {
         fault = found;
     }

@@ -92,7 +92,10 @@ public final class GatewayScheduler {
         refusing = new RefusingServices(loop, this::sendInTurn, capacity::isSlow);
 
         setKeyTtl(agreedKeyTtlMs.getAsLong());
-        loop.every(1000, () -> { setKeyTtl(agreedKeyTtlMs.getAsLong()); timeouts.setNodesMeanMs(health.latestMeanMs()); });
+        loop.every(1000, () -> {
+            setKeyTtl(agreedKeyTtlMs.getAsLong());
+            timeouts.setNodesMeanMs(health.latestMeanMs());
+        });
     }
 
     private void setKeyTtl(long keyTtlMs) {
@@ -370,15 +373,13 @@ public final class GatewayScheduler {
         long askedMs = loop.nowMs();
         reportSoon();
         seen.requests++;
-        gateway.searchAny(
-                new OperationRef(OperationRef.Kind.AUTHORIZATION, "", "", 1),
-                (answer, _) -> {
-heard(answer, loop.nowMs() - askedMs);
-if (answer.isAnswer()) {
-// It may have had the one long wait that tells a slow gateway from a silent one.
-timeouts.answered(OperationRef.Kind.AUTHORIZATION, askedMs, false);
-}
-});
+        gateway.searchAny(new OperationRef(OperationRef.Kind.AUTHORIZATION, "", "", 1), (answer, _) -> {
+            heard(answer, loop.nowMs() - askedMs);
+            if (answer.isAnswer()) {
+                // It may have had the one long wait that tells a slow gateway from a silent one.
+                timeouts.answered(OperationRef.Kind.AUTHORIZATION, askedMs, false);
+            }
+        });
     }
 
     private void move(InFlightCall inFlightCall, State to) {
