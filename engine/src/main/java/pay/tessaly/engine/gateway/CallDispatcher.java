@@ -111,7 +111,7 @@ public final class CallDispatcher {
             resume(call);
         } else {
             int attemptsBefore = call.ref().attempt() - 1;
-            long delayMs = attemptsBefore == 0 ? 0 : InFlightCall.pauseMs(attemptsBefore - 1, loop.random());
+            long delayMs = attemptsBefore == 0 ? 0 : RetrySchedule.pauseMs(attemptsBefore - 1, loop.random());
             gate.start(addUnused(call), call.ref(), delayMs);
         }
     }

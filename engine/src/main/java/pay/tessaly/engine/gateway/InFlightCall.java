@@ -2,7 +2,6 @@ package pay.tessaly.engine.gateway;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.admission.CallCounts;
@@ -20,15 +19,6 @@ import pay.tessaly.money.saga.SpoiledKeys;
  * and from then on {@link CallSafety} says what may be sent and what is proved.
  */
 final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
-    private static final long FIRST_PAUSE_MS = 200;
-    private static final long MAX_PAUSE_MS = 4000;
-
-    /** A gateway's Retry-After counts up to this, so that a payment still ends soon after the gateway is back. */
-    private static final long MAX_RETRY_AFTER_MS = 5000;
-
-    /** An earlier leader gets this long, and up to half as long again, to pass an answer on. Nearly all come sooner. */
-    private static final long PASSING_ON_MS = 2000;
-
     /** How a call that is {@link Activity#SEARCHING} asks whether its operation exists. */
     private enum Inquiry {
         CANARY,
@@ -218,7 +208,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
         GatewayCall call = call();
         if (dispatcher.waitsForVoid(call.ref())) {
-            requeueAfter(FIRST_PAUSE_MS);
+            requeueAfter(RetrySchedule.FIRST_PAUSE_MS);
             return false;
         }
         if (isOutdated(call.ref()) && safety().withdraw()) {
@@ -408,7 +398,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             }
         }
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
-            retry(Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
+            retry(Math.min(retryAfterMs, RetrySchedule.MAX_RETRY_AFTER_MS));
         } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND && safety().maySend(nowMs)) {
             pendingAnswers = pending == null ? 0 : pendingAnswers;
             activity = Activity.QUEUED;
@@ -438,7 +428,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             return false;
         }
         safety().onSettledUnseen();
-        startAfter(lookedUp.isAnswer() ? 0 : FIRST_PAUSE_MS);
+        startAfter(lookedUp.isAnswer() ? 0 : RetrySchedule.FIRST_PAUSE_MS);
         return true;
     }
 
@@ -504,7 +494,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             hurry();
         } else if (isUnderWayElsewhere && activity == Activity.PAUSED) {
             dispatcher.pauses().remove(this, pauseEndMs);
-            startAfter(PASSING_ON_MS + dispatcher.loop().random().nextLong(PASSING_ON_MS / 2));
+            startAfter(RetrySchedule.passingOnMs(dispatcher.loop().random()));
         }
     }
 
@@ -573,15 +563,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private void retry(long atLeastMs) {
         if (!over) {
             dispatcher.gatherer().release(this);
-            long pauseMs = pauseMs(pauses++, dispatcher.loop().random());
+            long pauseMs = RetrySchedule.pauseMs(pauses++, dispatcher.loop().random());
             long nowMs = dispatcher.loop().nowMs();
             startAfter(atLeastMs + (safety == null ? pauseMs : safety.shortenForProof(pauseMs, nowMs)));
         }
-    }
-
-    static long pauseMs(int pausesBefore, RandomGenerator random) {
-        long ceilingMs = Math.min(MAX_PAUSE_MS, FIRST_PAUSE_MS << Math.min(pausesBefore, Byte.SIZE));
-        return random.nextLong(ceilingMs / 2, ceilingMs);
     }
 
     private void markUnknown() {

@@ -180,7 +180,7 @@ public final class WaitingShoppers {
                 () -> read(id, answer -> {
                     if (answer instanceof GatewayResult.Throttled && refusals < MAX_REFUSED_LOOKS) {
                         long pauseMs =
-                                InFlightCall.pauseMs(refusals, dispatcher.loop().random());
+                                RetrySchedule.pauseMs(refusals, dispatcher.loop().random());
                         dispatcher.leader().later(pauseMs, () -> look(id, refusals + 1));
                     } else {
                         looked(id, isOver(answer));
@@ -255,7 +255,7 @@ public final class WaitingShoppers {
             var next =
                     new LastLook(look.id, look.failures + 1, look.useless + (answer.isAnswer() ? 1 : 0), look.giveUp);
             long pauseMs =
-                    InFlightCall.pauseMs(look.failures + 2, dispatcher.loop().random());
+                    RetrySchedule.pauseMs(look.failures + 2, dispatcher.loop().random());
             dispatcher.leader().later(pauseMs, () -> queueLast(next));
         }
     }
@@ -274,7 +274,7 @@ public final class WaitingShoppers {
             if (isOver(answer) || left == 0) {
                 returned.remove(id);
             } else {
-                long pauseMs = InFlightCall.pauseMs(
+                long pauseMs = RetrySchedule.pauseMs(
                         READS_FOR_A_RETURN - left, dispatcher.loop().random());
                 dispatcher.leader().later(pauseMs, () -> readForReturn(id));
             }
