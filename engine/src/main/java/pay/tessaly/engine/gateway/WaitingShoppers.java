@@ -179,8 +179,8 @@ public final class WaitingShoppers {
                 Priority.SHOPPER_READ,
                 () -> read(id, answer -> {
                     if (answer instanceof GatewayResult.Throttled && refusals < MAX_REFUSED_LOOKS) {
-                        long pauseMs =
-                                RetrySchedule.pauseMs(refusals, dispatcher.loop().random());
+                        long pauseMs = RetrySchedule.pauseMs(
+                                refusals, dispatcher.loop().random());
                         dispatcher.leader().later(pauseMs, () -> look(id, refusals + 1));
                     } else {
                         looked(id, isOver(answer));

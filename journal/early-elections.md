@@ -1,0 +1,72 @@
+# Electing before the lease has ended
+
+**Problem.** A crash held writes for 860 to 1,180 ms. A trace showed that the kernel closed the dead node's sockets after 44 ms, and that the election took 15 to 25 ms. Most of the rest was the followers' 700 ms of silence,
+which was there so that the old leader's [lease](fencing.md) had ended. But commits and reads never use the lease.
+
+**Decision.** The wait moves from before the election to after it, and applies only to inherited work.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| What a closed connection proves | Death, so that no lease is outwaited; or nothing | Nothing, since a proxy closes connections too. The simulation resets those of live leaders |
+| What the successor may do meanwhile | Everything, with only its proofs counted from the lease's end, as in a first prototype; or only its own new checkouts | Only new checkouts. The prototype let two leaders use one key at once, which rests on the gateway's keys alone |
+| When the old lease ends | 700 ms after every election; or when the voters say | The voters say. A flat wait would add 700 ms to slow elections too, and make a freeze worse than before for inherited calls |
+| How the library is made to forget its leader | Reflection, as in the prototype; or putting its clock forward | The clock, which was ours already |
+| How long a silence is | A fixed 200 ms; or twice the longest recent gap, from 275 to 700 ms | The second. With a fixed 250 ms, hosts that stalled for up to 400 ms brought 13 elections a shard in 40 s, against 2 at most |
+
+The floor was 250 ms at first. That is also the library's longest pause between two tries of an append, so it became 275.
+
+**Every user of the lease.** `holdsLease` now includes the wait, so a user that nobody thought of stays safe.
+
+| User | Finding |
+| --- | --- |
+| Open calls | They wait, unless this leader opened the checkout. Voids and later attempts go by their checkout. Every proof counts from the lease's end |
+| Spare holds, shoppers' reads, canaries, expiry, timed releases, payout runs, the directory's planning | They wait, with no change |
+| A hand-over | The heir waits for no lease, so a leader hands over only once its own wait has ended |
+| A split | The child would have called for its parent's checkouts within the old lease. The parent now refuses to give ids away until then |
+| The archive's gate and lease | No change. An old leader could always upload what it had committed, after its term. That lease is a node's against a restore, and has no part in elections |
+| The lease on API keys | No change, since it doesn't use a leader's lease |
+
+**False alarms.** These are elections for each shard in 40 s, over 100 seeds of `false-alarms`, with the first floor. A false election and its hand-back count as two.
+
+| | Elections | With the rule removed, in the first seed that failed |
+| --- | --- | --- |
+| Round trips of 60 to 300 ms | 0 | |
+| Syncs of 100 to 1,200 ms | 0, and once 1 | 4 without [patience for slow followers](bugs/slowest-disks-leave-shards-leaderless.md) |
+| A stall of 100 to 400 ms every second | 0 to 2 | 13 without the memory of gaps |
+| Every connection reset every second | 2 to 6 | 40 if every closing counts |
+
+**Planted bugs.** Those of `early-elections.sh` were each found within 152 seeds. Two older ones lost their effect, since a vote now tells of the lease that they broke: `stand-within-lease` is gone, and `no-wait-after-start` runs at the level of 0.4.
+Three rules have no planted bug that is found. With three replicas, the wait before a hand-over is covered by the votes, and 160 seeds missed its removal. Nothing yet stages a split within the lease, or a request that uses the last 700 ms of a proof.
+
+**What is left.** A node that has no replica of a shard still waits 800 ms for its silent leader, so in larger clusters 41 of 200 seeds of `failover` had a write of 750 to 1,000 ms.
+
+## On real processes
+
+These are from `./tpay bench workloads/sale.json --disrupt KIND --base 7000`, on three nodes of two cores, with a gateway that doesn't close keys. Times are in ms, and every audit was clean.
+The crashes ran in turn with 0.4.0 on a machine of their own, at 5d99d6ce. Its host was busy in the first two pairs.
+
+| A crash | 0.4.0 | Now | Aim |
+| --- | --- | --- | --- |
+| Slowest write | 1,411; 1,202; 1,030 | 409; 320; 224 | 300 |
+| Added p99 of checkouts submitted 1 to 10 s later | 846; 570; 112 | 149; 234; 89 | 100 |
+| The same of all that ended then, inherited ones too | 3,115; 2,789; 2,368 | 1,847; 1,817; 1,727 | |
+| Added p99 in the 35 s of the rejoin | 711; 385; 210 | 616; 307; 128 | 150 |
+| Added p99 before the crash | 257; 131; 87 | 121; 118; 58 | |
+| Refused in the whole run | 0.14%; 0.06%; 0.001% | None | None |
+| Seconds that the CPUs waited for the host | 366; 156; 0.3 | 225; 97; 0.3 | |
+
+So the aims were met in the one quiet run, and missed in the other two. The rest ran on a busy, shared machine, at 70a2e786, and missed their aims.
+
+| | 0.4.0, one run | Now, two runs | Aim |
+| --- | --- | --- | --- |
+| A freeze: slowest write | 995 | 503; 703 | 450 |
+| Added p99 of checkouts submitted 1 to 10 s later | 856 | 94; 158 | |
+| Seconds that the nodes' CPUs waited for the host | 7 | 5; 21 | |
+| A rolling restart: added p99 | 342 | 222; 293 | 150 |
+| Refused | 0.03% | None; 0.04% | None |
+| Seconds that the nodes' CPUs waited for the host | 23 | 54; 75 | |
+
+Neither miss was traced. A starved host lengthens the silence by design, and a restarted node still leads and serves while its code is cold.
+
+**Each change by itself.** With early elections alone, one run on the shared machine had a slowest write of 232 ms, 1,928 at p99 with the inherited checkouts, and 112 in the rejoin. So the election gives the short wait.
+These runs can't tell what [taking calls over](inherited-calls.md) saves in time, beyond perhaps 100 to 200 ms for inherited checkouts. The builds also differ from 0.4.0 in their CPU for each checkout.
