@@ -40,6 +40,9 @@ and would still not know of a chargeback in the same second. Only the gateway ca
 Parts go one at a time, for the sake of restores. Sent together, a second part could be pending while the first never left, and a restored run that doesn't divide would pay the whole balance beside it.
 In order, a pending part always follows one that is in the feed, and the recovery searches for the successor of each run's payout that it meets.
 
+That order had a price that we missed at first. A later part is set aside at its gateway while the seller's balance still has it. A second run then looked for the same money again, and borrowed it:
+seed 14 of `two-gateways` ended with a gateway at -510. So a later run takes those parts over.
+
 ## What the choice broke
 
 - **Restores.** A payout was made at most once because a repeat met its old key at the same gateway. A restored cluster has other balances, and may choose another. So it searches every gateway, and a payout is absent only if all say so.

@@ -147,6 +147,7 @@ public final class Sweeps implements Encodable {
             sweep.progress.count(Fate.ID_TAKEN, amount);
             note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
         } else {
+            open.values().forEach(earlier -> dropLaterParts(earlier, accounts));
             List<Draw> draws = !sweep.terms.gateway().isRecorded()
                             && elsewhere.gateways() > 0
                             && level.get().atLeast(FeatureLevel.V0_5)
@@ -218,6 +219,31 @@ public final class Sweeps implements Encodable {
         List<Draw> later = divided == null ? List.of() : divided.later();
         later.forEach(draw -> journal.gatewayFunds().setAside(draw.gateway(), sweep.currency(), -draw.amount()));
         return later;
+    }
+
+    /** For a later run, which pays them with the rest of the balance. */
+    private void dropLaterParts(Sweep sweep, SellerAccounts accounts) {
+        Sweep.Divided divided = sweep.divided.get(accounts.seller());
+        if (divided != null && sweep.currency().equals(accounts.currency())) {
+            sweep.progress.reducePending(sum(takeLaterParts(sweep, accounts.seller())));
+            sweep.divided.put(accounts.seller(), new Sweep.Divided(divided.pendingId(), List.of()));
+        }
+    }
+
+    /** Whether the balance covers the amount only with parts that a run has yet to start, for which the gateways' funds are set aside. */
+    public boolean needsLaterParts(String seller, String currency, long amount) {
+        for (Sweep sweep : open.values()) {
+            Sweep.Divided divided = sweep.divided.get(seller);
+            if (divided != null
+                    && !divided.later().isEmpty()
+                    && sweep.currency().equals(currency)) {
+                BigInteger left = journal.sellerTotals(seller, currency)
+                        .balance(Account.PAYABLE)
+                        .subtract(BigInteger.valueOf(amount));
+                return left.signum() >= 0 && left.compareTo(BigInteger.valueOf(sum(divided.later()))) < 0;
+            }
+        }
+        return false;
     }
 
     private static long sum(List<Draw> draws) {

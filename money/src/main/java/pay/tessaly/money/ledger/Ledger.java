@@ -244,7 +244,13 @@ public final class Ledger implements SagaStateMachine, Part {
     private @Nullable Payout begin(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
         Payout payout = create(asked, nowMs);
         Holdings elsewhere = finance.knowsGateways() ? asked.elsewhere() : Holdings.NONE;
-        return payout.start(journal, finance.holds().stop(asked.seller()), elsewhere, effects) ? payout : null;
+        boolean onHold = finance.holds().stop(asked.seller());
+        if (!onHold
+                && elsewhere.gateways() > 0
+                && finance.sweeps().needsLaterParts(asked.seller(), asked.currency(), asked.amount())) {
+            return null;
+        }
+        return payout.start(journal, onHold, elsewhere, effects) ? payout : null;
     }
 
     /** The gateway that this payout would go to now. */

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
-import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
@@ -43,14 +42,13 @@ public final class TwoGateways implements Scenario {
 
     private void sell() {
         int seller = time.random().nextInt(SELLERS);
-        String id;
-        do {
-            id = "c" + ids++;
-        } while (!sellAtBoth && GatewayNumber.BY_HASH.place(id, 2) != seller % 2);
+        String method = sellAtBoth
+                ? "'payment_method':'tok'"
+                : "'payment_methods':[{'gateway':'gateway-%d','token':'tok'}]".formatted(seller % 2 + 1);
         finish(
-                "/v1/checkouts/" + id,
-                "{'shopper':'u','currency':'USD','payment_method':'tok','legs':[{'seller':'g%d','amount':%d}]}"
-                        .formatted(seller, time.between(30, 5000)));
+                "/v1/checkouts/c" + ids++,
+                "{'shopper':'u','currency':'USD',%s,'legs':[{'seller':'g%d','amount':%d}]}"
+                        .formatted(method, seller, time.between(30, 5000)));
     }
 
     private void payOut() {
