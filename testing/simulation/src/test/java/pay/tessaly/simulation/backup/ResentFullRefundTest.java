@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -152,6 +153,34 @@ class ResentFullRefundTest {
         Reply again = refundAll();
         assertThat(again.text("status") + ' ' + again.number("amount")).isEqualTo("succeeded 1000");
         assertThat(refunded()).containsExactly(1000L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "resent-cardless-refund-is-refused", withExceptions = AssertionError.class)
+    void aFundedOneComesBackAfterAnEarlierRefundFailedLate() {
+        String order = """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok",
+                 "legs": [{"seller": "a", "amount": 1000, "funding": [{"source": "gift", "amount": 500}]}]}""";
+        shop.call("PUT", "/v1/checkouts/c?wait=5", order);
+        shop.backUp();
+        assertThat(shop.refund("c", "a", 600).number("card_amount")).isEqualTo(300);
+        String capture = shop.made(OperationType.CAPTURE).getFirst().id();
+        shop.world
+                .gateway()
+                .control("POST", "/sim/chargebacks", "{\"operation\": \"%s\", \"amount\": 200}".formatted(capture));
+        shop.world.time().passMs(30_000);
+        assertThat(refundAll().number("amount")).isEqualTo(200);
+        shop.failLate(OperationType.REFUND);
+        shop.restoreAndPromote();
+        shop.refund("c", "a", 600);
+        shop.steps.await("can_resume");
+        shop.steps.book();
+        List<Reply> replies = new ArrayList<>();
+        shop.world.client().insist("PUT", PATH, BODY, replies::add);
+        shop.world.time().passMs(5000);
+        finish();
+
+        assertThat(replies).singleElement().matches(reply -> reply.isSuccess() && reply.number("amount") == 200);
     }
 
     private Reply refundAll() {
