@@ -44,14 +44,15 @@ record MatchKeys(References references, int founded, Books books) {
         return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, nameOf(gateway)) : row;
     }
 
-    /** From V0_5 a payment may be at any gateway, so only the feed that its row came from tells. */
+    /** From V0_5 a payment may be at any gateway, so only the feed that its row came from tells. A lost payout takes its row's. */
     Settlements.Row withGateway(Settlements.Row row, int gateway) {
         OperationRef ref = tellApart(gateway) && books.level().atLeast(FeatureLevel.V0_5)
                 ? references.parse(row.reference())
                 : null;
         boolean isUsual = ref == null
                 ? gateway == 0 || !books.level().atLeast(FeatureLevel.V0_5)
-                : GatewayNumber.BY_HASH.place(ref.owner(), founded) == gateway;
+                : ref.kind() != OperationRef.Kind.PAYOUT
+                        && GatewayNumber.BY_HASH.place(ref.owner(), founded) == gateway;
         return isUsual ? row : row.with(row.movement(), GatewayNumber.of(gateway + 1));
     }
 

@@ -2,6 +2,9 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -165,6 +168,24 @@ class PayoutGatewayTest {
                         .get("/v1/reconciliation/breaks?status=open")
                         .toString())
                 .doesNotContain("payout");
+    }
+
+    @Test
+    void oneThatIsBookedFromItsRowCountsForItsGatewayInTheSummary() {
+        sellAt(USUAL, "a");
+        shop.backUp();
+        Instant made = Instant.parse(shop.payOut("a", "p", 5).text("created_at"));
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        assertThat(shop.payable("a")).isZero();
+
+        LocalDate day = LocalDate.ofInstant(made, ZoneOffset.UTC);
+        String path = "/v1/ledger-summary?from=" + day.minusDays(1) + "&to=" + day.plusDays(1);
+        assertThat(shop.world.client().get(path).at("/currencies/0/gateways").valueStream())
+                .map(row -> row.path("gateway").asString("")
+                        + ' '
+                        + row.path("payouts").asLong())
+                .containsExactly("gateway-" + (USUAL + 1) + " -1000");
     }
 
     private void run(String id) {
