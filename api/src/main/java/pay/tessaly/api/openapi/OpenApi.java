@@ -140,9 +140,6 @@ public final class OpenApi {
         if (route.access() == Route.Access.ADMIN && !route.method().equals("GET")) {
             parameters.addObject().put("$ref", "#/components/parameters/requestId");
         }
-        if (route.access() != Route.Access.GATEWAY && !route.method().equals("GET")) {
-            parameters.addObject().put("$ref", "#/components/parameters/actor");
-        }
         if (call.has("body")) {
             content(
                     call.putObject("requestBody")

@@ -5,6 +5,7 @@
 #   body:    a schema's name, with `bodiless: true` if it may be left out
 #   answers: for each status, a schema's name or a media type, or a list of them
 # A $ref to a schema needs only its name. ListedValues adds the values of some schemas, and a schema for each kind of event.
+# Tpay-Actor is no parameter, since that would change the signature of every write in a generated client.
 openapi: 3.1.0
 info:
   title: Tessaly Pay
@@ -14,7 +15,8 @@ info:
     request again returns the resource as it is now, and another request under that id gets 409. A write's 200 or 202
     means that it is on disk on a majority. Amounts are whole minor units. Answers may gain fields, and their lists of values may grow.
     Give all attempts of a change to keys, webhooks, pauses or nodes the same random `Tpay-Request-Id` header, so that a
-    late copy is dropped.
+    late copy is dropped. Any write may have a `Tpay-Actor` header of up to 255 characters, which names whom the key's holder acts for.
+    It is saved beside the key's name, and isn't checked.
 servers:
   - url: http://127.0.0.1:7101
     description: The first node of `tpay up`
@@ -57,11 +59,6 @@ components:
         application/problem+json:
           schema: {$ref: Problem}
   parameters:
-    actor:
-      name: Tpay-Actor
-      in: header
-      description: Whom the key's holder acts for, such as an agent. It is saved beside the key's name, and isn't checked.
-      schema: {type: string, maxLength: 255}
     requestId:
       name: Tpay-Request-Id
       in: header
