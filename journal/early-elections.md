@@ -35,7 +35,7 @@ The floor was 250 ms at first. That is also the library's longest pause between 
 | A stall of 100 to 400 ms every second | 0 to 2 | 13 without the memory of gaps |
 | Every connection reset every second | 2 to 6 | 40 if every closing counts |
 
-**Planted bugs.** Those of `early-elections.sh` were each found within 152 seeds. Two older ones lost their effect, since a vote now tells of the lease that they broke: `stand-within-lease` is gone, and `no-wait-after-start` runs at the level of 0.4.
+**Planted bugs.** Those of `early-elections.sh` were each found within 152 seeds. Two older ones lost their effect, since a vote now tells of the lease that they broke: `stand-within-lease` and `no-wait-after-start` run at the level of 0.4, where the scripts still demand that no leader is elected within another's lease.
 Three rules have no planted bug that is found. With three replicas, the wait before a hand-over is covered by the votes, and 160 seeds missed its removal. Nothing yet stages a split within the lease, or a request that uses the last 700 ms of a proof.
 
 **What is left.** A node that has no replica of a shard still waits 800 ms for its silent leader, so in larger clusters 41 of 200 seeds of `failover` had a write of 750 to 1,000 ms.

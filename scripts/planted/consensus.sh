@@ -50,6 +50,7 @@ plant votes-behind-requests overload route/Inbox 'spentMs < SLICE_MS' true
 # The fence, a part at a time.
 plant long-lease elections replica/ProposalBatcher '< Consensus.LEASE_MS' '< 1000'
 plant lease-from-answer close-calls replica/ProposalBatcher 'Math.max(confirmedMs, round.sentMs)' 'loop.nowMs()'
+plant stand-within-lease close-calls-0.4 raft/Voting 'watch.loyalForMs() <= 0' true
 plant no-wait-after-start close-calls-0.4 raft/Voting 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
 plant tenure-in-hand-over elections replica/Voter 'endBatcher(successor);' ''
 

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Inspection;
@@ -127,8 +128,15 @@ final class Stage {
                 Violation.unless(
                         !one.leasedForNewWork() || !other.leased() || other.term() <= one.term(),
                         "a leader took over within another's lease");
+                Violation.unless(
+                        !one.leasedForNewWork() || other.term() <= one.term() || electsEarly(),
+                        "a leader was elected within another's lease");
             }
         }
+    }
+
+    private boolean electsEarly() {
+        return world.placement().orElseThrow().featureLevel().atLeast(FeatureLevel.V0_5);
     }
 
     /** Waits until no hand-over is to come. */
