@@ -106,7 +106,7 @@ public final class Suites {
                             world -> List.of(new Faults(world), new ReplicasAgree(world), new TwoGateways(world)),
                             FeatureLevel.LATEST,
                             World::addGateway),
-                    10),
+                    20),
             new Listed(
                     new Suite("elections", Suites::electionShape, world -> payments(world, 150, new Ambush(world))),
                     200),
