@@ -23,6 +23,6 @@ Once they are accepted, no order of calls can help. In the test, 1,000 unreporte
 
 A planned hand-over can leave a pass unreported too. `aRefusedCaptureDoesNotWaitBehindTheNextCrowd` met that in 2 seeds of 10, the two in which the shard went back to its preferred leader during the passes. One or two shoppers
 who passed at that moment were still waiting a minute later. By the code, the old leader answers such a callback and never commits it. The test now waits until the leaders are in place. It then passed 20 seeds, and with refused captures
-at the end of the queue it had 263 to 307 late. One more round before a hand-over, for what the leader has proposed, should keep those callbacks. That hasn't been built.
+at the end of the queue it had 263 to 307 late. The lost callback is [an open bug of its own](hand-over-loses-answered-callback.md).
 
 **Tests.** `GatewayCapacityTest.aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.

@@ -110,12 +110,16 @@ public final class CardGateway implements Surroundings {
 
     /** Posts a signed callback, as the gateway does when it retries an old one. */
     public void callBack(String json) {
+        post(URI.create("http://cluster"), signedCallback(json), 5000, _ -> {});
+    }
+
+    Request signedCallback(String json) {
         byte[] body = json.getBytes(UTF_8);
         String timestamp = Long.toString(nowUs() / 1_000_000);
         String signature = new WebhookSecret(WEBHOOK_SECRET).sign("retry", timestamp, body);
         Headers headers =
                 Headers.of("webhook-id", "retry", "webhook-timestamp", timestamp, "webhook-signature", signature);
-        post(URI.create("http://cluster"), new Request("POST", "/v1/gateway/events", headers, body), 5000, _ -> {});
+        return new Request("POST", "/v1/gateway/events", headers, body);
     }
 
     /** Tells the listener of each call at the moment that a node starts it. */
