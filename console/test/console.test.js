@@ -165,7 +165,13 @@ test("kill a node and watch it come back", async () => {
   await page.locator("[data-node=n3]").getByText("Serving").waitFor();
 });
 
-test("a read-only key sees every page and is offered no action", async () => {
+test("an admin key sees the gateways", async () => {
+  await open("Gateways");
+  await page.getByRole("heading", { name: "Gateways", level: 1 }).waitFor();
+  await page.getByText("gateway-1").first().waitFor();
+});
+
+test("a read-only key sees every other page and is offered no action", async () => {
   await press("Sign out");
   await signIn((await api("POST", "/v1/keys", { name: "viewer", scope: "read-only" })).key);
   for (const name of [
@@ -175,13 +181,13 @@ test("a read-only key sees every page and is offered no action", async () => {
     "Chargebacks",
     "Reconciliation",
     "Cluster",
-    "Gateways",
     "Payouts",
   ]) {
     await open(name);
     await page.getByRole("heading", { name, level: 1 }).waitFor();
   }
   assert.equal(await page.getByRole("button", { name: /Start a run|Hold/ }).count(), 0);
+  assert.equal(await page.getByRole("link", { name: "Gateways" }).count(), 0);
 });
 
 test("a support key finds an order by its shopper, and gives back all of it", async () => {

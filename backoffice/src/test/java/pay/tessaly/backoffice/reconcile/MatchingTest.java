@@ -200,7 +200,7 @@ class MatchingTest {
                 .add(new Settlements.Row(
                         2, failure("op_p", amount), hasReference ? REFERENCES.reference(ref("p")) : ""));
         pass(30);
-        FailureTotals early = new FailureTotals(state, 1);
+        FailureTotals early = new FailureTotals(state, feeds.size());
         early.work();
         state.apply(new ReconcileCommand.TakeBack(failure("op_p", 5), ref("p")), nowMs);
         pass(30);
@@ -219,7 +219,7 @@ class MatchingTest {
         upgrade();
         feeds.getFirst().add(new Settlements.Row(1, failure("op_p", 5), REFERENCES.reference(ref("p"))));
         pass(seconds);
-        FailureTotals early = new FailureTotals(state, 1);
+        FailureTotals early = new FailureTotals(state, feeds.size());
         early.work();
         list(0, "p");
         pass(30);
@@ -254,7 +254,7 @@ class MatchingTest {
         feeds.getFirst().add(new Settlements.Row(1, failure("op", 5).failedOperation(), ""));
         feeds.getFirst().add(new Settlements.Row(2, failure("op", 5), ""));
         pass(30);
-        FailureTotals early = new FailureTotals(state, 1);
+        FailureTotals early = new FailureTotals(state, feeds.size());
         early.work();
         if (isWrittenOff) {
             state.apply(new ReconcileCommand.Resolve(2, Break.Resolution.WRITE_OFF, "n"), nowMs);
@@ -283,14 +283,14 @@ class MatchingTest {
         state.apply(new ReconcileCommand.TakeBack(failure("op_p", 5), ref("p")), nowMs);
 
         assertThat(breaks()).containsExactly("DUPLICATE OPEN");
-        assertFailuresAddUpTo(5, new FailureTotals(state, 1));
+        assertFailuresAddUpTo(5, new FailureTotals(state, feeds.size()));
     }
 
     /** Both for a leader that has counted some already, and for a new one. */
     private void assertFailuresAddUpTo(long net, FailureTotals earlier) {
-        for (FailureTotals totals : List.of(earlier, new FailureTotals(state, 1))) {
+        for (FailureTotals totals : List.of(earlier, new FailureTotals(state, feeds.size()))) {
             totals.work();
-            assertThat(totals.of(0).of("USD")).isEqualTo(net);
+            assertThat(totals.of(0).of("USD").add(totals.of(1).of("USD"))).isEqualTo(net);
         }
     }
 
@@ -312,9 +312,9 @@ class MatchingTest {
         feeds.getFirst().add(new Settlements.Row(1, failure("op", 5), REFERENCES.reference(ref("p"))));
         pass(30);
 
-        FailureTotals totals = new FailureTotals(state, 1);
+        FailureTotals totals = new FailureTotals(state, feeds.size());
         assertThat(totals.work()).isFalse();
-        assertThat(totals.of(0).of("USD")).isEqualTo(5);
+        assertThat(totals.of(0).of("USD").add(totals.of(1).of("USD"))).isEqualTo(5);
     }
 
     @Test
