@@ -174,15 +174,7 @@ test("an admin key sees the gateways", async () => {
 test("a read-only key sees every other page and is offered no action", async () => {
   await press("Sign out");
   await signIn((await api("POST", "/v1/keys", { name: "viewer", scope: "read-only" })).key);
-  for (const name of [
-    "Overview",
-    "Checkouts",
-    "Sellers",
-    "Chargebacks",
-    "Reconciliation",
-    "Cluster",
-    "Payouts",
-  ]) {
+  for (const name of ["Overview", "Checkouts", "Sellers", "Chargebacks", "Reconciliation", "Cluster", "Payouts"]) {
     await open(name);
     await page.getByRole("heading", { name, level: 1 }).waitFor();
   }

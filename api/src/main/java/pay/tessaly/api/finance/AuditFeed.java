@@ -11,6 +11,7 @@ import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Target;
+import pay.tessaly.api.Times;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.part.AuditLog;

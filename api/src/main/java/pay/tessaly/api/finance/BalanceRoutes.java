@@ -10,6 +10,7 @@ import java.util.function.Function;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Times;
 import pay.tessaly.api.Valid;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;

@@ -5,6 +5,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FeedPager;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Target;
+import pay.tessaly.api.Times;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;

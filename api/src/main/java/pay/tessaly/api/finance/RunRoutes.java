@@ -10,6 +10,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.RulesForNew;
+import pay.tessaly.api.Times;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;

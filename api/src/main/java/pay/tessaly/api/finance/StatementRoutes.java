@@ -7,6 +7,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Target;
+import pay.tessaly.api.Times;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Shard;

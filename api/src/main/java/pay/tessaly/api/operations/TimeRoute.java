@@ -4,7 +4,7 @@ import java.util.Set;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
-import pay.tessaly.api.finance.Times;
+import pay.tessaly.api.Times;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.health.TimeWitnesses;
 import pay.tessaly.engine.json.Json;

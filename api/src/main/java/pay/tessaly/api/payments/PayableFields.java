@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Fields;
-import pay.tessaly.api.finance.Times;
+import pay.tessaly.api.Times;
 import pay.tessaly.money.journal.Deferral;
 
 /** Reads when an order's legs become payable. */

@@ -15,7 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Problem;
-import pay.tessaly.api.finance.Times;
+import pay.tessaly.api.Times;
 import pay.tessaly.api.reconcile.Assessment;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;

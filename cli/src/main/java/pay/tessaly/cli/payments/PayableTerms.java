@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Problem;
-import pay.tessaly.api.finance.Times;
+import pay.tessaly.api.Times;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.client.Order;
 

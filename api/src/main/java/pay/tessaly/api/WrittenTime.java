@@ -1,4 +1,4 @@
-package pay.tessaly.api.finance;
+package pay.tessaly.api;
 
 import java.time.Instant;
 import java.time.LocalDateTime;

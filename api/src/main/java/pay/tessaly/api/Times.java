@@ -1,11 +1,9 @@
-package pay.tessaly.api.finance;
+package pay.tessaly.api;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import pay.tessaly.api.Problem;
-import pay.tessaly.api.Target;
 import pay.tessaly.money.statement.Span;
 
 /** Dates and times in requests. A date is a day in UTC. */
@@ -23,12 +21,12 @@ public final class Times {
     }
 
     /** The period between the request's {@code from} and {@code to}. Either may be left out. */
-    static Span period(Target target) {
+    public static Span period(Target target) {
         return period(target, ZoneOffset.UTC);
     }
 
     /** With its days in that zone. */
-    static Span period(Target target, ZoneId zone) {
+    public static Span period(Target target, ZoneId zone) {
         String from = target.parameter("from");
         String to = target.parameter("to");
         Span timesMs = new Span(
@@ -46,7 +44,7 @@ public final class Times {
     }
 
     /** A time, or the end of a day. */
-    static long endMs(String field, String text) {
+    public static long endMs(String field, String text) {
         return parse(field, text, 1, ZoneOffset.UTC);
     }
 

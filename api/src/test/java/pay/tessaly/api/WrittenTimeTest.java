@@ -1,4 +1,4 @@
-package pay.tessaly.api.finance;
+package pay.tessaly.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
