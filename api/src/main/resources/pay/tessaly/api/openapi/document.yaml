@@ -95,6 +95,7 @@ components:
       properties:
         currency: {$ref: Currency}
         amount: {$ref: Amount}
+        gateway: {type: string, description: Only a payout takes it. The default is a gateway that has the money.}
     Problem:
       type: object
       required: [status, code, detail, retriable]

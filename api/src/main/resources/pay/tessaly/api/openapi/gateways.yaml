@@ -68,10 +68,3 @@ schemas:
     properties:
       gateway: {$ref: Id}
       token: {type: string, minLength: 1, maxLength: 255, description: "That gateway's token, never a card number."}
-  PayoutRequest:
-    type: object
-    required: [currency, amount]
-    properties:
-      currency: {$ref: Currency}
-      amount: {$ref: Amount}
-      gateway: {type: string, description: The one that pays. The default is one that has the money.}

@@ -47,7 +47,7 @@ calls:
     summary: Send a seller some of their payable balance
     description: A payout that the balance doesn't cover is saved as failed.
     query: [wait]
-    body: PayoutRequest
+    body: Money
     answers: {200: Payout, 202: Payout}
   GET /v1/sellers/{seller}/payouts/{id}:
     operationId: getPayout
