@@ -22,9 +22,9 @@ public final class GatewayJson {
 
     private GatewayJson() {}
 
-    /** Empty for an order that lists none. */
+    /** Empty for an order that lists none. A generated client sends an empty list beside its plain method. */
     public static List<PaymentMethod> methods(Exchange exchange, Fields order) {
-        if (!order.has(METHODS)) {
+        if (!order.has(METHODS) || order.isEmptyList(METHODS)) {
             return List.of();
         }
         if (order.has("payment_method")) {
