@@ -42,6 +42,11 @@ record FeedBatch(String feed, long lastSeq, Map<Integer, byte[]> byShard, long e
         }
     }
 
+    /** It says nothing about the feed. */
+    static FeedBatch none(long afterSeq, String problem) {
+        return new FeedBatch("", afterSeq, Map.of(), FeedSlice.NOT_AT_END, problem);
+    }
+
     static FeedBatch of(int shard, FeedSlice slice) {
         return new FeedBatch(
                 slice.feed(), slice.lastSeq(), Map.of(shard, slice.rows()), slice.endAgeMs(), slice.problem());

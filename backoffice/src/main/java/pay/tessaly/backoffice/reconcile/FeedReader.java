@@ -62,6 +62,9 @@ final class FeedReader {
     private static final long MAX_PAUSE_MS = 8000;
     private static final long IDENTIFY_MS = 5000;
 
+    /** The witness of a feed that has had rows, but none of this cluster's. It is no operation's id, so nothing can show that feed to be new. */
+    private static final String FOREIGN_ROWS = " ";
+
     /** Consecutive rows, by the id of the shard that they concern, and the net of them all. */
     private record Sorted(long lastSeq, Map<Integer, Encoder> byShard, Sums net, String ownOperation) {}
 
@@ -136,10 +139,6 @@ final class FeedReader {
         ends = new FeedEnds(settlements, reactor.loop());
     }
 
-    FeedSlice slice(int shard, long afterSeq) {
-        return batch(each -> each == shard, afterSeq).sliceOf(shard);
-    }
-
     /** Gives what it has at once, and starts to read what the shards will ask for next. */
     FeedBatch batch(IntPredicate shards, long afterSeq) {
         long nowMs = reactor.loop().nowMs();
@@ -176,19 +175,31 @@ final class FeedReader {
             return from;
         }
         Position[] reached = {from.feed().equals(feed) ? from : Position.atStartOf(feed)};
-        if (reached[0].witness().isEmpty()
-                && !witness.isEmpty()
-                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
+        if (!isWitnessedBy(reached[0])) {
             reached[0] = reached[0].with(witness);
             atPageEnd.accept(reached[0]);
         }
         visit(reached[0].seq(), nowMs, () -> true, chunk -> {
             reached[0] = reached[0].plus(chunk.lastSeq, chunk.net);
             if (chunk.lastSeq % PAGE_ROWS == 0) {
+                // A gateway needn't show an operation for ever.
+                reached[0] = canSaveWitness() ? reached[0].with(witness) : reached[0];
                 atPageEnd.accept(reached[0]);
             }
         });
         return reached[0];
+    }
+
+    /** Whether a reader that starts from this position would distrust an empty feed as this one does. */
+    boolean isWitnessedBy(Position saved) {
+        return !canSaveWitness()
+                || (saved.feed().equals(witnessFeed)
+                        && !saved.witness().isEmpty()
+                        && (witness.equals(FOREIGN_ROWS) || !saved.witness().equals(FOREIGN_ROWS)));
+    }
+
+    private boolean canSaveWitness() {
+        return !witness.isEmpty() && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_5);
     }
 
     /** Shows the chunks that end after a row, page by page while more are wanted. Returns the last page. */
@@ -245,6 +256,10 @@ final class FeedReader {
                         return;
                     }
                     Runnable refuse = () -> failToIdentify("it no longer gives row 1");
+                    if (witness.equals(FOREIGN_ROWS)) {
+                        refuse.run();
+                        return;
+                    }
                     settlements.readReference(
                             witness,
                             reference -> {
@@ -431,7 +446,10 @@ final class FeedReader {
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
     private void add(Sorted chunk, Page page, long askedMs, boolean isFinished) {
         pagesInFlight--;
-        witness = chunk.ownOperation.isEmpty() ? witness : chunk.ownOperation;
+        if (chunk.lastSeq > page.lastSeq && page.ends.equals(ends)) {
+            String earlier = witness.isEmpty() ? FOREIGN_ROWS : witness;
+            witness = chunk.ownOperation.isEmpty() ? earlier : chunk.ownOperation;
+        }
         if (chunk.lastSeq == page.fullSeq) {
             pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
         } else if (chunk.lastSeq % PAGE_ROWS == 0) {

@@ -1,6 +1,8 @@
 package pay.tessaly.backoffice.reconcile;
 
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import pay.tessaly.money.reconcile.Position;
 
 /** Sums one gateway's feed as it is read. It saves its place now and then, so that a new leader needn't start at row 1. */
@@ -10,15 +12,17 @@ final class PositionKeeper {
 
     private final FeedReader reader;
     private final Consumer<Position> save;
+    private final Supplier<Position> committed;
     private Position saved;
     private Position atPageEnd;
     private long followDueMs = Long.MIN_VALUE;
     private long saveDueMs = Long.MIN_VALUE;
 
-    PositionKeeper(FeedReader reader, Position saved, Consumer<Position> save) {
+    PositionKeeper(FeedReader reader, Supplier<Position> committed, Consumer<Position> save) {
         this.reader = reader;
         this.save = save;
-        this.saved = saved;
+        this.committed = committed;
+        saved = committed.get();
         atPageEnd = saved;
         reader.recall(saved);
     }
@@ -28,12 +32,19 @@ final class PositionKeeper {
         return reader.tally(atPageEnd, passed -> atPageEnd = passed);
     }
 
+    /** A feed's first rows go to no shard until it is committed that there are any. Otherwise the next reader might believe an empty feed. */
+    FeedBatch batch(IntPredicate shards, long afterSeq) {
+        FeedBatch rows = reader.batch(shards, afterSeq);
+        return reader.isWitnessedBy(committed.get()) ? rows : FeedBatch.none(afterSeq, rows.problem());
+    }
+
     void tick(long nowMs) {
-        if (nowMs >= followDueMs) {
+        boolean holdsRows = !reader.isWitnessedBy(saved);
+        if (holdsRows || nowMs >= followDueMs) {
             followDueMs = nowMs + FOLLOW_MS;
             current();
         }
-        if (nowMs >= saveDueMs && !atPageEnd.equals(saved)) {
+        if ((holdsRows || nowMs >= saveDueMs) && !atPageEnd.equals(saved)) {
             saveDueMs = nowMs + SAVE_MS;
             saved = atPageEnd;
             save.accept(saved);

@@ -120,7 +120,7 @@ final class Reconciler implements Duty {
                         gateway,
                         new PositionKeeper(
                                 reader(gateway),
-                                state.position(gateway),
+                                () -> state.position(gateway),
                                 reached -> propose(new ReconcileCommand.SavePosition(gateway, reached))));
             }
         }
@@ -255,8 +255,11 @@ final class Reconciler implements Duty {
         return gateway < context.feeds().size();
     }
 
-    private static FeedBatch unknownFeed(long afterSeq) {
-        return new FeedBatch("", afterSeq, Map.of(), FeedSlice.NOT_AT_END, "a node has yet to hear of this gateway");
+    private FeedBatch readRows(int gateway, IntPredicate shards, long afterSeq) {
+        PositionKeeper keeper = positions.get(gateway);
+        return keeper == null
+                ? FeedBatch.none(afterSeq, "a node has yet to hear of this gateway")
+                : keeper.batch(shards, afterSeq);
     }
 
     private Reply relayRows(ReconcileQuery.RelayedRows asked) {
@@ -356,15 +359,9 @@ final class Reconciler implements Duty {
         return switch (query) {
             case ReconcileQuery.SortedFor asked -> answer(asked.rows());
             case ReconcileQuery.Rows(int gateway, int shard, long afterSeq) ->
-                Reply.of(
-                        isKnown(gateway)
-                                ? reader(gateway).slice(shard, afterSeq)
-                                : unknownFeed(afterSeq).sliceOf(shard));
+                Reply.of(readRows(gateway, each -> each == shard, afterSeq).sliceOf(shard));
             case ReconcileQuery.SubtreeRows(int gateway, int top, long afterSeq) ->
-                Reply.of(
-                        isKnown(gateway)
-                                ? reader(gateway).batch(RelayTree.subtree(top), afterSeq)
-                                : unknownFeed(afterSeq));
+                Reply.of(readRows(gateway, RelayTree.subtree(top), afterSeq));
             case ReconcileQuery.RelayedRows asked -> relayRows(asked);
             case ReconcileQuery.HasUnarchived() -> Reply.of(out -> out.flag(unarchived.exist()));
             case ReconcileQuery.Status() -> Reply.of(status());

@@ -31,6 +31,7 @@ import pay.tessaly.engine.gateway.FeedRows;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.Position;
 
 class FeedReaderTest {
     private static final int SHARDS = 40;
@@ -46,12 +47,17 @@ class FeedReaderTest {
 
     private final ArrayDeque<Reply> replies = new ArrayDeque<>();
 
+    private boolean isEmptied;
     private boolean limitsRowOne;
     private long rowOneReadMs = -1;
 
     private static Iterator<Settlements.Row> row(long seq) {
         return List.of(new Settlements.Row(seq, new Movement("op", Movement.Type.CAPTURE, "USD", 1, ""), ""))
                 .iterator();
+    }
+
+    private static FeedSlice slice(FeedReader reader, int shard, long afterSeq) {
+        return reader.batch(each -> each == shard, afterSeq).sliceOf(shard);
     }
 
     private FeedReader readerOf(Settlements pages) {
@@ -80,7 +86,10 @@ class FeedReaderTest {
                     return;
                 }
                 rowOneReadMs = loop.nowMs;
-                then.accept(List.of(first.get()).iterator());
+                then.accept(
+                        isEmptied
+                                ? Collections.emptyIterator()
+                                : List.of(first.get()).iterator());
             } else {
                 pages.read(afterSeq, limit, then, failed);
             }
@@ -102,7 +111,7 @@ class FeedReaderTest {
 
     private static void askFromFarApart(FeedReader reader) {
         for (int shard = 0; shard < SHARDS; shard++) {
-            reader.slice(shard, shard * 1_000_000L);
+            slice(reader, shard, shard * 1_000_000L);
         }
     }
 
@@ -122,7 +131,7 @@ class FeedReaderTest {
             }
             for (int shard = 0; shard < SHARDS; shard++) {
                 if (loop.nowMs >= dueMs[shard]) {
-                    FeedSlice slice = reader.slice(shard, seqs[shard]);
+                    FeedSlice slice = slice(reader, shard, seqs[shard]);
                     seqs[shard] = slice.lastSeq();
                     if (slice.endAgeMs() != FeedSlice.NOT_AT_END) {
                         endMs[shard] = loop.nowMs - slice.endAgeMs();
@@ -140,12 +149,32 @@ class FeedReaderTest {
                 .isLessThan(5000);
     }
 
+    /** The row isn't the cluster's own, so the gateway can't be asked whether it has forgotten it. */
+    @Test
+    void aShardGetsTheFirstRowOnlyOnceTheNextReaderWouldMissIt() {
+        Settlements oneRow =
+                (afterSeq, _, then, _) -> then.accept(afterSeq == 0 ? row(1) : Collections.emptyIterator());
+        List<Position> committed = new ArrayList<>(List.of(Position.atStartOf("")));
+        List<Position> proposed = new ArrayList<>();
+        var keeper = new PositionKeeper(readerOf(oneRow), committed::getLast, proposed::add);
+
+        keeper.tick(loop.nowMs);
+        assertThat(keeper.batch(_ -> true, 0)).isEqualTo(FeedBatch.none(0, ""));
+        keeper.tick(++loop.nowMs);
+        assertThat(keeper.batch(_ -> true, 0)).isEqualTo(FeedBatch.none(0, ""));
+        committed.addAll(proposed);
+        assertThat(keeper.batch(_ -> true, 0).lastSeq()).isOne();
+
+        isEmptied = true;
+        var next = new PositionKeeper(readerOf(oneRow), committed::getLast, proposed::add);
+        assertThat(next.batch(_ -> true, 1)).isEqualTo(FeedBatch.none(1, "it no longer gives row 1"));
+    }
+
     @Test
     void aFeedWhoseFirstRowHasNoIdIsRead() {
         var first = new Settlements.Row(1, FeedRows.movement("", "bank_transfer", "USD", "500", ""), "");
 
-        FeedSlice slice =
-                readerOf(first, (_, _, _, failed) -> unanswered.add(failed)).slice(0, 0);
+        FeedSlice slice = slice(readerOf(first, (_, _, _, failed) -> unanswered.add(failed)), 0, 0);
 
         assertThat(slice.endAgeMs()).isEqualTo(FeedSlice.NOT_AT_END);
         assertThat(unanswered).hasSize(1);
@@ -156,10 +185,10 @@ class FeedReaderTest {
         limitsRowOne = true;
         FeedReader reader = readerOf((_, _, _, failed) -> unanswered.add(failed));
 
-        reader.slice(0, 0);
+        slice(reader, 0, 0);
         loop.nowMs += 1000;
 
-        assertThat(reader.slice(0, 0).feed()).isEqualTo("op");
+        assertThat(slice(reader, 0, 0).feed()).isEqualTo("op");
     }
 
     /** A shard that is given another mark books the feed again. */
@@ -176,7 +205,7 @@ class FeedReaderTest {
         List<String> seen = new ArrayList<>();
 
         for (int second = 0; second < 60; second++, loop.nowMs += 1000) {
-            seen.add(reader.slice(0, 0).feed());
+            seen.add(slice(reader, 0, 0).feed());
         }
 
         assertThat(String.join("", seen.stream().distinct().toList())).isEqualTo(named);
@@ -194,8 +223,8 @@ class FeedReaderTest {
         List<String> seen = new ArrayList<>();
 
         for (int second = 0; second < 4; second++, loop.nowMs += 1000) {
-            reader.slice(0, 0);
-            FeedSlice slice = reader.slice(0, 0);
+            slice(reader, 0, 0);
+            FeedSlice slice = slice(reader, 0, 0);
             seen.add(slice.lastSeq() + (slice.endAgeMs() == FeedSlice.NOT_AT_END ? "" : " is the end"));
         }
 
@@ -235,10 +264,10 @@ class FeedReaderTest {
                         .iterator()));
 
         for (; loop.nowMs < 30_000; loop.nowMs += 100) {
-            reader.slice(0, 0);
+            slice(reader, 0, 0);
         }
 
-        FeedSlice slice = reader.slice(0, 20);
+        FeedSlice slice = slice(reader, 0, 20);
         assertThat(loop.nowMs - slice.endAgeMs()).isLessThan(5000);
         assertThat(slice.problem()).isEqualTo("it no longer gives row 20");
     }
@@ -255,12 +284,12 @@ class FeedReaderTest {
                         .iterator()));
 
         for (; loop.nowMs < 30_000; loop.nowMs += 100) {
-            FeedSlice slice = reader.slice(0, 0);
+            FeedSlice slice = slice(reader, 0, 0);
             if (slice.lastSeq() == 10 && slice.endAgeMs() != FeedSlice.NOT_AT_END) {
                 assertThat(loop.nowMs - slice.endAgeMs()).isLessThan(5000);
             }
         }
-        assertThat(reader.slice(0, 0).lastSeq()).isEqualTo(20);
+        assertThat(slice(reader, 0, 0).lastSeq()).isEqualTo(20);
     }
 
     @Test
@@ -270,11 +299,11 @@ class FeedReaderTest {
                 .mapToObj(seq -> new Settlements.Row(seq, wordy, ""))
                 .iterator()));
         for (; loop.nowMs < 9000; loop.nowMs += 1000) {
-            reader.slice(0, 0);
+            slice(reader, 0, 0);
         }
 
         for (long seq = 0; seq < 9000; ) {
-            FeedSlice slice = reader.slice(0, seq);
+            FeedSlice slice = slice(reader, 0, seq);
             assertThat(slice.rows().length).isBetween(1, 3 << 20);
             assertThat(slice.endAgeMs() != FeedSlice.NOT_AT_END).isEqualTo(slice.lastSeq() == 9000);
             seq = slice.lastSeq();
@@ -295,7 +324,7 @@ class FeedReaderTest {
     private List<Long> endsShown(FeedReader reader, long untilMs) {
         List<Long> ends = new ArrayList<>();
         for (; loop.nowMs < untilMs; loop.nowMs += 100) {
-            FeedSlice slice = reader.slice(0, 0);
+            FeedSlice slice = slice(reader, 0, 0);
             if (slice.endAgeMs() != FeedSlice.NOT_AT_END) {
                 ends.add(slice.lastSeq());
             }

@@ -8,7 +8,7 @@ import pay.tessaly.base.Encoder;
  * What one gateway holds for the platform, by the rows of its own feed up to {@code seq}.
  *
  * @param feed names the feed by its first operation
- * @param witness the id of one of the cluster's operations that has a row, which the first needn't be. It is empty below V0_5
+ * @param witness the id of one of the cluster's operations that has a row, which the first needn't be, or a space if all rows are of others. It is empty below V0_5
  */
 public record Position(String feed, long seq, Sums net, String witness) implements Encodable {
     /** It is no row's seq. */
