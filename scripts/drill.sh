@@ -16,6 +16,7 @@ Drills:
   trailing      all 3 nodes are killed, and what a restore of their trailing archive would lose is noted. They then start again
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
+  region        6 nodes keep five replicas in 3 zones, and the zone that leads is dead for 90 s
   holds         the sale alone, then beside HOLDS open holds (placed at FILL_RATE), where a node is killed
   expiry        HOLDS holds all end as the sale begins. Needs libfaketime, which places them 8 days ago
   rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped.
@@ -224,6 +225,32 @@ drill_zone() {
   start_nodes "${lost[@]}"
   note "they start"
 }
+
+drill_region() {
+  for node in 1 2 3 4 5 6; do node_flags[$node]="--zone z$((node % 3))"; done
+  INIT_FLAGS="--replicas 5" found_cluster 6
+  cluster leader-zone z0 z1 >/dev/null
+  await "z0 leads" is_led_by n3 n6
+  start_sale $((WARM_S + 90 + HOLD_S)) $((WARM_S + 90)) 1 4
+  at "$WARM_S"
+  local replicas
+  replicas=$(cluster_json | jq -c '[.shards[].replicas]')
+  probe 15 1 4 &
+  local probing=$!
+  stop_nodes KILL 3 6
+  note "z0 is killed"
+  await "z1 leads" is_led_by n1 n4
+  note "z1 leads"
+  wait "$probing"
+  at $((WARM_S + 90))
+  start_nodes 3 6
+  note "z0 starts"
+  await "z0 leads" is_led_by n3 n6
+  note "z0 leads"
+  [[ $(cluster_json | jq -c '[.shards[].replicas]') == "$replicas" ]] || { echo "replicas were rebuilt" && exit 1; }
+}
+
+is_led_by() { cluster_json | jq -en '[input.shards[].leader] - $ARGS.positional == []' --args "$@" >/dev/null 2>&1; }
 
 drill_holds() {
   found_cluster 3

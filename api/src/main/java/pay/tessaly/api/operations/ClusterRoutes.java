@@ -15,11 +15,12 @@ import pay.tessaly.cluster.directory.ClusterStatus;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.FaultTolerance;
-import pay.tessaly.cluster.placement.LeaderZone;
+import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.SilentZones;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;
@@ -176,7 +177,8 @@ public final class ClusterRoutes {
         json.writeStringProperty("cluster", placement.clusterName())
                 .writeNumberProperty("version", placement.version());
         showTolerance(placement, json);
-        Json.optional(json, "leader_zone", LeaderZone.of(placement));
+        LeaderZoneRoutes.show(LeaderZones.of(placement), "leader_zone", json);
+        json.writePOJOProperty("silent_zones", SilentZones.of(placement.members(), status.alive()::containsKey));
         Splits.fixedCount(placement, ShardKinds.CHECKOUT)
                 .ifPresent(count -> json.writeNumberProperty("fixed_checkout_shards", count));
         Json.objects(

@@ -51,7 +51,7 @@ calls:
   PUT /v1/cluster/leader-zone:
     operationId: setLeaderZone
     summary: Keep the leaders in one zone
-    description: A shard is led from another zone only while it has no healthy replica in this one.
+    description: A shard is led from another zone only while it has no healthy replica in this one, and then from the first of `fallback_zones` where it has.
     body: LeaderZoneRequest
     answers: {200: LeaderZone}
   DELETE /v1/cluster/leader-zone:
@@ -266,6 +266,8 @@ schemas:
       survives: {$ref: FaultTolerance}
       fixed_checkout_shards: {type: integer, description: Absent if they split as nodes join.}
       leader_zone: {type: string}
+      fallback_zones: {type: array, items: {type: string}}
+      silent_zones: {type: array, items: {type: string}, description: Zones of several nodes in which none answers.}
       nodes: {type: array, items: {$ref: Member}}
       shards: {type: array, items: {$ref: Shard}}
   MemberState: {type: string, enum: [active, draining, removed]}
@@ -365,10 +367,12 @@ schemas:
     required: [zone]
     properties:
       zone: {type: string}
+      fallback_zones: {type: array, items: {type: string}, description: In order of preference.}
   LeaderZone:
     type: object
     properties:
       zone: {type: string, description: Absent if leaders are spread over all zones.}
+      fallback_zones: {type: array, items: {type: string}}
   NodeChange:
     type: object
     required: [name, state]

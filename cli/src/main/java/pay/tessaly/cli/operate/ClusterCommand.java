@@ -2,6 +2,7 @@ package pay.tessaly.cli.operate;
 
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.ArchiveReport;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Remote;
@@ -94,21 +95,24 @@ public final class ClusterCommand extends RemoteCommand {
         return 0;
     }
 
-    @Command(
-            name = "leader-zone",
-            description = "Keep the leaders in the clients' zone, for as long as its nodes are well.")
+    @Command(name = "leader-zone", description = "Keep the leaders in the first of these zones whose nodes are well.")
     int leaderZone(
-            @Parameters(paramLabel = "ZONE", arity = "0..1", defaultValue = "", description = "A node's --zone.")
-                    String zone,
+            @Parameters(paramLabel = "ZONE", arity = "0..*", description = "A node's --zone.") @Nullable
+                    List<String> zones,
             @Option(names = "--clear", description = "Spread them over all zones again.") boolean clear)
             throws InterruptedException {
-        if (zone.isEmpty() != clear) {
+        if ((zones == null) != clear) {
             throw CommandFailure.misuse("give either a zone or --clear");
         }
         String path = "/v1/cluster/leader-zone";
-        output.say(
-                clear ? remote().call("DELETE", path) : remote().put(path, Remote.fields("zone", zone)),
-                clear ? "Leaders will spread over all zones." : "Leaders will move to " + zone + ".");
+        if (zones == null) {
+            output.say(remote().call("DELETE", path), "Leaders will spread over all zones.");
+        } else {
+            List<String> fallbacks = zones.size() > 1 ? zones.subList(1, zones.size()) : null;
+            output.say(
+                    remote().put(path, Remote.fields("zone", zones.getFirst(), "fallback_zones", fallbacks)),
+                    "Leaders will move to " + String.join(", or else to ", zones) + ".");
+        }
         return 0;
     }
 

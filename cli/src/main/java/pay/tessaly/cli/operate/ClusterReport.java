@@ -12,6 +12,7 @@ import pay.tessaly.cli.local.Survival;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.Table;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.SilentZones;
 import tools.jackson.databind.JsonNode;
 
 /** The answer to {@code GET /v1/cluster}, as an operator wants to see it. */
@@ -93,8 +94,15 @@ public record ClusterReport(JsonNode json) {
         });
         rows.print(out);
         if (json().has("leader_zone")) {
-            out.println(
-                    "Leaders are kept in the zone " + json().path("leader_zone").asString() + ".");
+            out.println(Stream.concat(
+                            Stream.of(json.path("leader_zone").asString()), texts(json.path("fallback_zones")).stream())
+                    .collect(Collectors.joining(", or else in ", "Leaders are kept in the zone ", ".")));
+        }
+        for (String zone : texts(json.path("silent_zones"))) {
+            out.printf(
+                    "No node of the zone %s answers. Its replicas are rebuilt once that has lasted %d minutes, or"
+                            + " when you remove its nodes.%n",
+                    zone, SilentZones.PATIENCE.toMinutes());
         }
         new Survival(json).describe().ifPresent(line -> out.println(line + marginNow()));
         out.println(archive);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.SilentZones;
 import pay.tessaly.cluster.plan.Health;
 
 /** The heartbeats that one leader of the directory has heard. */
@@ -31,6 +33,8 @@ final class Roster implements Health {
     private final Supplier<Placement> placement;
     private final Map<String, Heard> heard = new HashMap<>();
     private final Map<String, Claim> claimsByAddress = new HashMap<>();
+    private final ZoneOutages zoneOutages = new ZoneOutages();
+    private Set<String> awaitedZones = Set.of();
     private List<Presence> presences = List.of();
     private boolean wasComplete;
     private boolean hasNews = true;
@@ -52,6 +56,12 @@ final class Roster implements Health {
         nowMs = loop.nowMs();
         heard.values().removeIf(last -> nowMs - last.atMs > DEAD_MS);
         claimsByAddress.values().removeIf(claim -> nowMs - claim.lastMs > silentMs());
+        if (isComplete()) {
+            Set<String> before = awaitedZones;
+            awaitedZones =
+                    zoneOutages.update(SilentZones.of(placement.get().members(), node -> of(node).isAlive()), nowMs);
+            hasNews |= !awaitedZones.equals(before);
+        }
     }
 
     /** Whether anything that a decision can depend on has changed since the last call. */
@@ -114,6 +124,11 @@ final class Roster implements Health {
     public boolean isImpaired(String node) {
         Heard last = heard.get(node);
         return last != null && last.heartbeat.health().impaired();
+    }
+
+    @Override
+    public boolean isAwaited(String zone) {
+        return awaitedZones.contains(zone);
     }
 
     @Override

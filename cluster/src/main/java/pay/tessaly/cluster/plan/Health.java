@@ -24,6 +24,9 @@ public interface Health {
     /** Whether it last said that it shouldn't lead. */
     boolean isImpaired(String node);
 
+    /** Whether all of the zone fell silent, and so recently that its replicas aren't worth rebuilding yet. */
+    boolean isAwaited(String zone);
+
     /** Null unless the node is alive and has a copy of the shard. */
     @Nullable
     ReplicaStatus replica(String node, int shard);

@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 
@@ -18,22 +19,24 @@ final class Hosts {
     private final NavigableSet<Member> emptiestFirst;
     private final long zones;
 
-    /** Empty unless one of these nodes is in it. */
-    private final String leaderZone;
+    /** Only those that have one of these nodes. */
+    private final LeaderZones leaderZones;
 
     /** @param others the replicas of other kinds, which only break ties */
-    Hosts(List<Member> hosts, Tally others, String leaderZone) {
-        this.leaderZone = hosts.stream().anyMatch(host -> host.zone().equals(leaderZone)) ? leaderZone : "";
+    Hosts(List<Member> hosts, Tally others, LeaderZones wanted) {
+        List<String> present = hosts.stream().map(Member::zone).distinct().toList();
+        zones = present.size();
+        leaderZones = new LeaderZones(
+                wanted.inOrder().stream().filter(present::contains).toList());
         emptiestFirst = new TreeSet<>(Comparator.comparingDouble(ofKind::costOfOneMore)
                 .thenComparingDouble(others::costOfOneMore)
                 .thenComparing(Member::name));
         hosts.forEach(host -> byName.put(host.name(), host));
         emptiestFirst.addAll(hosts);
-        zones = hosts.stream().map(Member::zone).distinct().count();
     }
 
     /** These nodes, with the replicas that they have. One that is moving counts at its destination. */
-    static Hosts of(List<Shard> shards, String kind, List<Member> able, String leaderZone) {
+    static Hosts of(List<Shard> shards, String kind, List<Member> able, LeaderZones leaderZones) {
         Tally others = new Tally();
         Tally own = new Tally();
         for (Shard shard : shards) {
@@ -41,7 +44,7 @@ final class Hosts {
                 (shard.kind().equals(kind) ? own : others).add(shard.destination(replicaId), 1);
             }
         }
-        Hosts hosts = new Hosts(able, others, leaderZone);
+        Hosts hosts = new Hosts(able, others, leaderZones);
         able.forEach(node -> hosts.count(node.name(), own.of(node.name())));
         return hosts;
     }
@@ -55,17 +58,17 @@ final class Hosts {
         }
     }
 
-    /** The node that should join these replicas: in the leaders' zone if that has none, or else in the zone that has fewest, and then the emptiest. */
+    /** The node that should join these replicas: in the first of the leaders' zones that has none, or else in the zone that has fewest, and then the emptiest. */
     @Nullable
     Member best(List<Member> peers, Predicate<Member> allowed) {
         long leastPossible = leastCrowding(peers);
         Member best = null;
         for (Member host : emptiestFirst) {
             if (!peers.contains(host) && allowed.test(host)) {
-                if (best == null || crowding(host, peers) < crowding(best, peers)) {
+                if (best == null || crowding(host.zone(), peers) < crowding(best.zone(), peers)) {
                     best = host;
                 }
-                if (crowding(best, peers) <= leastPossible) {
+                if (crowding(best.zone(), peers) <= leastPossible) {
                     break;
                 }
             }
@@ -75,12 +78,12 @@ final class Hosts {
 
     /** Whether some node might be a better place than this one for a replica with these peers. It is cheap. */
     boolean mayImproveOn(Member from, List<Member> peers) {
-        return crowding(from, peers) > leastCrowding(peers)
+        return crowding(from.zone(), peers) > leastCrowding(peers)
                 || (!emptiestFirst.isEmpty() && evensOut(from, emptiestFirst.getFirst()));
     }
 
     boolean improves(Member from, Member to, List<Member> peers) {
-        long change = crowding(to, peers) - crowding(from, peers);
+        long change = crowding(to.zone(), peers) - crowding(from.zone(), peers);
         return change < 0 || (change == 0 && evensOut(from, to));
     }
 
@@ -93,22 +96,19 @@ final class Hosts {
     }
 
     private long leastCrowding(List<Member> peers) {
-        return lacksLeaderZone(peers) ? -1 : peers.size() / Math.max(1, zones);
-    }
-
-    private boolean lacksLeaderZone(List<Member> peers) {
-        return !leaderZone.isEmpty()
-                && peers.stream().noneMatch(peer -> peer.zone().equals(leaderZone));
-    }
-
-    private long crowding(Member host, List<Member> peers) {
-        if (host.zone().equals(leaderZone) && lacksLeaderZone(peers)) {
-            return -1;
+        long least = peers.size() / Math.max(1, zones);
+        for (String zone : leaderZones.inOrder()) {
+            least = Math.min(least, crowding(zone, peers));
         }
+        return least;
+    }
+
+    /** Below zero for one of the leaders' zones that has no replica yet. */
+    private long crowding(String zone, List<Member> peers) {
         long inZone = 0;
         for (Member peer : peers) {
-            inZone += peer.zone().equals(host.zone()) ? 1 : 0;
+            inZone += peer.zone().equals(zone) ? 1 : 0;
         }
-        return inZone;
+        return inZone > 0 ? inZone : -leaderZones.preferenceFor(zone);
     }
 }

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 
@@ -25,7 +26,7 @@ public final class Layout {
     /** At least as many members as replicas must have the role. */
     public void add(String kind, int count, int replicas) {
         Hosts hosts = new Hosts(
-                members.values().stream().filter(member -> member.mayHost(kind)).toList(), earlier, "");
+                members.values().stream().filter(member -> member.mayHost(kind)).toList(), earlier, LeaderZones.NONE);
         List<Shard> added = new ArrayList<>();
         for (int index = 0; index < count; index++) {
             added.add(shard(shards.size() + index, kind, index, replicas, hosts));

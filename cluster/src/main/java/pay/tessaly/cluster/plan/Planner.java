@@ -7,7 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import pay.tessaly.cluster.placement.LeaderZone;
+import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -34,7 +34,7 @@ public final class Planner {
     private final Placement placement;
     private final Health health;
     private final Moves moves;
-    private final String leaderZone;
+    private final LeaderZones leaderZones;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<String, Hosts> hostsByKind = new TreeMap<>();
     private final Tally arriving = new Tally();
@@ -45,7 +45,7 @@ public final class Planner {
         this.placement = placement;
         this.health = health;
         moves = new Moves(health);
-        leaderZone = LeaderZone.of(placement);
+        leaderZones = LeaderZones.of(placement);
     }
 
     public static List<Shard> plan(Placement placement, Health health) {
@@ -70,18 +70,20 @@ public final class Planner {
                 (shard, node) -> mayLead(shard, node) && !yieldsToZone(shard, node));
     }
 
-    /** A node outside the leaders' zone leads a shard only while none of its replicas inside can. */
+    /** A node leads a shard only while none of its replicas in a more wanted zone can. */
     private boolean yieldsToZone(Shard shard, Member node) {
-        if (leaderZone.isEmpty() || node.zone().equals(leaderZone)) {
+        if (preferenceFor(node) == leaderZones.inOrder().size()) {
             return false;
         }
         Shard.Move move = shard.move();
         return shard.succession().stream()
                 .filter(replicaId -> move == null || move.replicaId() != replicaId)
                 .map(replicaId -> member(shard.node(replicaId)))
-                .anyMatch(other -> other.zone().equals(leaderZone)
-                        && health.of(other.name()).isAlive()
-                        && mayLead(shard, other));
+                .anyMatch(other -> preferenceFor(other) > preferenceFor(node) && mayLead(shard, other));
+    }
+
+    private int preferenceFor(Member node) {
+        return health.of(node.name()).isAlive() ? leaderZones.preferenceFor(node.zone()) : 0;
     }
 
     /** An impaired node can hand a shard only to its preferred leader, so that must then be one that is there. */
@@ -104,7 +106,7 @@ public final class Planner {
                 shards,
                 kind,
                 placement.members().stream().filter(node -> mayTake(node, kind)).toList(),
-                leaderZone);
+                leaderZones);
     }
 
     private void consider(Shard shard, Reason reason) {
@@ -195,10 +197,17 @@ public final class Planner {
     }
 
     private Reason reasonToLeave(Member node, Shard shard) {
-        if (isLost(node) || holdsUp(node, shard)) {
+        if ((isLost(node) && !isAwaited(node, shard)) || holdsUp(node, shard)) {
             return Reason.LOST;
         }
         return node.mayHost(shard.kind()) ? Reason.BALANCE : Reason.UNWANTED;
+    }
+
+    /** An operator ends the wait for a silent zone by removing its nodes. A new child has nothing to copy, so it never waits. */
+    private boolean isAwaited(Member node, Shard shard) {
+        return node.state() == Member.State.ACTIVE
+                && health.isAwaited(node.zone())
+                && !placement.splits().isNew(shard.id());
     }
 
     /** A node with a full disk never makes its replica of a new child, and every later split waits for that one. */

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import pay.tessaly.cluster.placement.LeaderZone;
+import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -87,7 +87,7 @@ public final class SplitPlanner {
         List<Member> well =
                 able.stream().filter(node -> !health.isImpaired(node.name())).toList();
         Hosts hosts = Hosts.of(
-                shards, kind.name, well.size() >= own.getFirst().replicas() ? well : able, LeaderZone.of(placement));
+                shards, kind.name, well.size() >= own.getFirst().replicas() ? well : able, LeaderZones.of(placement));
         List<Shard> parents = own.stream()
                 .filter(each -> depth(each) == shallowest && !busy.contains(each.id()))
                 .filter(each -> each.assignments().size() <= able.size())

@@ -30,6 +30,8 @@ final class Model implements Health {
 
     final Set<String> impaired = new HashSet<>();
 
+    final Set<String> awaitedZones = new HashSet<>();
+
     /** Their replicas wait for as long as a peer is down. */
     final Set<String> restarted = new HashSet<>();
 
@@ -157,6 +159,11 @@ final class Model implements Health {
     @Override
     public boolean isImpaired(String node) {
         return impaired.contains(node);
+    }
+
+    @Override
+    public boolean isAwaited(String zone) {
+        return awaitedZones.contains(zone);
     }
 
     @Override

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.placement.FaultTolerance;
-import pay.tessaly.cluster.placement.LeaderZone;
+import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 
@@ -200,7 +200,7 @@ class PlannerTest {
     @Test
     void leadersKeepToTheirZoneWhileItCanLead() {
         Model model = new Model(nodes(0, 6, 3), 12, 12);
-        model.placement = model.placement.configured(LeaderZone.SETTING, "z1");
+        model.placement = model.placement.configured(LeaderZones.SETTING, "z1");
         model.settle();
         assertThat(model.leaders("a")).containsOnlyKeys("n1", "n4").containsEntry("n1", 6L);
         assertThat(model.leaders("b")).containsOnlyKeys("n1", "n4");
@@ -213,7 +213,7 @@ class PlannerTest {
         model.settle();
         assertThat(model.leaders("a")).containsOnlyKeys("n1", "n4");
 
-        model.placement = model.placement.configured(LeaderZone.SETTING, "");
+        model.placement = model.placement.configured(LeaderZones.SETTING, "");
         model.settle();
         assertThat(model.leaders("a").values()).hasSize(6).containsOnly(2L);
         assertThat(model.switches).isZero();
@@ -222,7 +222,7 @@ class PlannerTest {
     @Test
     void everyShardGetsAReplicaInTheLeadersZone() {
         Model model = new Model(nodes(0, 10, 5), 12, 12);
-        model.placement = model.placement.configured(LeaderZone.SETTING, "z1");
+        model.placement = model.placement.configured(LeaderZones.SETTING, "z1");
         model.settle();
 
         assertThat(model.leaders("a")).containsOnlyKeys("n1", "n6");
@@ -233,7 +233,7 @@ class PlannerTest {
     @Test
     void aNodeInTheLeadersZoneCanBeDrainedAndItsZoneLost() {
         Model model = new Model(nodes(0, 6, 3), 12, 12);
-        model.placement = model.placement.configured(LeaderZone.SETTING, "z1");
+        model.placement = model.placement.configured(LeaderZones.SETTING, "z1");
         model.put(Model.node(1, "z1", 4, "a", "b").with(Member.State.DRAINING));
         model.settle();
         assertThat(model.leaders("a")).containsOnlyKeys("n4");
@@ -241,6 +241,41 @@ class PlannerTest {
         model.presence.put("n4", Health.Presence.DEAD);
         model.settle();
         assertThat(model.leaders("a")).containsOnlyKeys("n0", "n2", "n3", "n5");
+    }
+
+    @Test
+    void everyShardGetsAReplicaInTheSecondChoiceAndIsLedFromThereWhileTheFirstIsSilent() {
+        Model model = new Model(nodes(0, 10, 5), 12, 12);
+        model.placement =
+                model.placement.configured(LeaderZones.SETTING, new LeaderZones(List.of("z3", "z1")).toSetting());
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n3", "n8");
+
+        List.of("n3", "n8").forEach(node -> model.presence.put(node, Health.Presence.SILENT));
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n1", "n6");
+
+        model.presence.clear();
+        model.settle();
+        assertThat(model.leaders("a")).containsOnlyKeys("n3", "n8");
+    }
+
+    @Test
+    void aZoneThatIsWaitedForKeepsItsReplicasButForThoseOfARemovedNode() {
+        Model model = new Model(nodes(0, 9, 3), new Founding.Replicas(5, 5), 12, 12);
+        List.of("n0", "n3", "n6").forEach(node -> model.presence.put(node, Health.Presence.DEAD));
+        model.awaitedZones.add("z0");
+        model.settle();
+        assertThat(model.switches).isZero();
+        assertThat(model.leaders("a")).doesNotContainKeys("n0", "n3", "n6");
+
+        model.put(Model.node(0, "z0", 4, "a", "b").with(Member.State.REMOVED));
+        model.settle();
+        assertThat(model.replicas("a")).containsKeys("n3", "n6").doesNotContainKey("n0");
+
+        model.awaitedZones.clear();
+        model.settle();
+        assertThat(model.replicas("a")).doesNotContainKeys("n3", "n6");
     }
 
     @Test

@@ -12,6 +12,7 @@ import pay.tessaly.simulation.fault.Ailments;
 import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.scale.Operator;
+import pay.tessaly.simulation.scale.RegionLoss;
 import pay.tessaly.simulation.script.FiveCloseCalls;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.suite.Suites.Listed;
@@ -60,6 +61,9 @@ final class FiveReplicaSuites {
                                 time -> five(time).withShards(2, 2).withKeyTtlMs(40_000),
                                 world -> List.of(new Faults(world), new Restores(world))),
                         1),
+                new Listed(
+                        new Suite("regions", RegionLoss::shape, world -> payments(world, 1000, new RegionLoss(world))),
+                        4),
                 new Listed(new Suite("five-two-lost", TwoLost::shape, FiveReplicaSuites::twoLost), 10),
                 new Listed(
                         new Suite(
