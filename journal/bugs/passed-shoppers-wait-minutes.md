@@ -21,8 +21,8 @@ has met the limit. One seed without a crash took only 309; we didn't find out wh
 **What is left.** A gateway that has refused a node nothing has shown it no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
 Once they are accepted, no order of calls can help. In the test, 1,000 unreported passes need a read and a capture each, and the gateway then takes 20 calls a second: 100 s. Until that moment it has answered just as an unlimited one would.
 
-A planned hand-over can leave a pass unreported too. `aRefusedCaptureDoesNotWaitBehindTheNextCrowd` met that in 2 seeds of 10, the two in which the shard went back to its preferred leader during the passes. One or two shoppers
-who passed at that moment were still waiting a minute later. By the code, the old leader answers such a callback and never commits it. The test now waits until the leaders are in place. It then passed 20 seeds, and with refused captures
-at the end of the queue it had 263 to 307 late. The lost callback is [an open bug of its own](hand-over-loses-answered-callback.md).
+A planned hand-over could leave a pass unreported too. `aRefusedCaptureDoesNotWaitBehindTheNextCrowd` met that in 2 seeds of 10, the two in which the shard went back to its preferred leader during the passes. One or two shoppers
+who passed at that moment were still waiting a minute later. The old leader answered such a callback and never committed it. With the leaders in place the test passed 20 seeds, and with refused captures
+at the end of the queue it had 263 to 307 late. The lost callback was [a bug of its own](hand-over-loses-answered-callback.md), and since its fix the test meets hand-overs again.
 
 **Tests.** `GatewayCapacityTest.aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.

@@ -18,7 +18,7 @@ import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 
-/** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. */
+/** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. It gets 204 once its news is saved. */
 public record CallbackRoute(CallbackSecrets secrets) {
     private static final Response TAKEN = new Response(204, Headers.NONE, new byte[0]);
 

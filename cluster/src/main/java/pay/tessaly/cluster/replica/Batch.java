@@ -21,6 +21,11 @@ public final class Batch {
     private final Encoder commands = new Encoder(256);
     private final List<@Nullable Consumer<Answer>> replies = new ArrayList<>();
 
+    /** Those who wait for the whole batch, and have no command in it. */
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    private record Waiter(Consumer<Answer> reply, Answer onceCommitted) {}
+
     Batch(long startedMs) {
         this.startedMs = startedMs;
     }
@@ -28,6 +33,15 @@ public final class Batch {
     void add(Encoder command, @Nullable Consumer<Answer> reply) {
         commands.bytes(command);
         replies.add(reply);
+    }
+
+    void addWaiter(Consumer<Answer> reply, Answer onceCommitted) {
+        waiters.add(new Waiter(reply, onceCommitted));
+    }
+
+    void answerWaiters() {
+        waiters.forEach(waiter -> waiter.reply.accept(waiter.onceCommitted));
+        waiters.clear();
     }
 
     boolean isFull() {
@@ -43,6 +57,7 @@ public final class Batch {
 
     void answerAll(Answer answer) {
         replies.stream().filter(Objects::nonNull).forEach(reply -> reply.accept(answer));
+        waiters.forEach(waiter -> waiter.reply.accept(answer));
     }
 
     /** Applies a log entry that nobody waits for. */

@@ -191,6 +191,7 @@ final class ProposalBatcher implements Leader {
         switch (refusal == null ? leaderRole.admit(write.command.fork()) : new Decision.AnswerNow(refusal)) {
             case Decision.CommitAsSent _ -> commit(write.command::copyRest, write);
             case Decision.CommitInstead instead -> commit(instead.command(), write);
+            case Decision.AnswerOnceCommitted later -> join(write.arrivedMs).addWaiter(write.reply, later.answer());
             case Decision.AnswerNow now -> write.reply.accept(now.answer());
         }
     }
@@ -232,12 +233,17 @@ final class ProposalBatcher implements Leader {
     }
 
     private void enqueue(Encoder command, @Nullable Consumer<Answer> reply, long arrivedMs) {
+        join(arrivedMs).add(command, reply);
+    }
+
+    /** Gives the batch that one more command or caller goes into. */
+    private Batch join(long arrivedMs) {
         if (batches.isEmpty() || batches.getLast().isFull()) {
             batches.add(new Batch(arrivedMs));
         }
         calls++;
-        batches.getLast().add(command, reply);
         sendSoon();
+        return batches.getLast();
     }
 
     /** Waits for the reactor's tick, or else for the end of the loop's turn, so that all that comes until then goes together. */
@@ -329,6 +335,7 @@ final class ProposalBatcher implements Leader {
         } else {
             leaderRole.committed(round.sentMs - round.batch.startedMs, loop.nowMs() - round.sentMs);
             Batch.apply(item.batch(), stateMachine, round.batch);
+            round.batch.answerWaiters();
         }
         finish(committing);
     }

@@ -13,6 +13,12 @@ public sealed interface Decision {
     /** Commits this in its place, as one that spares the other replicas working out what the leader knows. */
     record CommitInstead(Encodable command) implements Decision {}
 
+    /**
+     * Commits nothing of its own, and answers once all that the leader has proposed until now is committed. That also proves that it
+     * still led when the command came. If the term as leader ends first, the router takes the command to the next leader.
+     */
+    record AnswerOnceCommitted(Answer answer) implements Decision {}
+
     /** Commits nothing: it is refused, it is done already, or the leader will commit the same news later. */
     record AnswerNow(Answer answer) implements Decision {}
 

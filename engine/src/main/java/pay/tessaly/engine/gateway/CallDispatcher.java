@@ -291,15 +291,15 @@ public final class CallDispatcher {
     }
 
     /**
-     * Takes a callback's outcome, if it is a success that can wait for its siblings'. The callback may then be acknowledged
-     * unsaved, since a new leader would ask the gateway again.
+     * Takes an outcome that an earlier leader passed on, if it is a success that can wait for its siblings'. It may then be
+     * acknowledged unsaved, since a new leader would ask the gateway again.
      */
     public boolean gather(Outcome outcome) {
         InFlightCall inFlightCall = find(outcome.ref());
         return inFlightCall != null && gatherer.take(inFlightCall, outcome);
     }
 
-    /** Takes a callback's outcome, if its operation is that of an open call. It too may be acknowledged unsaved. */
+    /** Takes a callback's outcome, if its operation is that of an open call. It waits for no sibling, since the callback's answer waits for it. */
     public void calledBack(Outcome outcome, long fingerprint, GatewaySet signers) {
         InFlightCall inFlightCall = find(outcome.ref());
         if (inFlightCall == null) {
@@ -310,6 +310,7 @@ public final class CallDispatcher {
         }
         if (signers.has(inFlightCall.scheduler.place()) && inFlightCall.isOwn(outcome.operation(), fingerprint)) {
             inFlightCall.decide(outcome);
+            gatherer.release(inFlightCall);
         } else {
             inFlightCall.scheduler.mismatchedCallback(outcome.ref());
         }

@@ -83,10 +83,14 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(calls::inherit));
     }
 
+    /** The gateway won't repeat a callback that is answered, so the answer waits for all that the leader makes of it. */
     Decision take(Callback callback) {
         dispatcher.calledBack(callback.outcome(), callback.fingerprint(), callback.signers());
         dispatcher.noticeHold(callback.outcome());
-        return new Decision.AnswerNow(OK);
+        OperationRef ref = callback.outcome().ref();
+        return ref.kind() == OperationRef.Kind.AUTHORIZATION && calls.isLookingUp(ref.owner())
+                ? new Decision.AnswerNow(Answer.unavailable("the checkout is being looked up after a restore"))
+                : new Decision.AnswerOnceCommitted(OK);
     }
 
     /** Answers the queries that only this kind of shard knows. */

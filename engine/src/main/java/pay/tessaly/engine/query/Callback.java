@@ -9,8 +9,8 @@ import pay.tessaly.money.saga.Outcome;
 
 /**
  * Passes a gateway's callback to the leader that has its call. Like an {@link Instruction} it is never logged: the leader
- * compares the operation with its call, and commits what it makes of that. It needn't wait for a confirmation of the leader,
- * so it is sent as a write, in the form of the command to settle with the fingerprint behind it.
+ * compares the operation with its call, and commits what it makes of that. It is answered after that commit.
+ * It is sent as a write, in the form of the command to settle with the fingerprint behind it.
  *
  * @param signers the gateways that have the secret which it was signed with
  */

@@ -154,8 +154,6 @@ class ShopperDeadlinesTest extends ShopWorld {
 
     @Test
     void aRefusedCaptureDoesNotWaitBehindTheNextCrowd() {
-        // A hand-over can lose a callback, and this crowd is too large to be read in time.
-        time.passUntil(world::areLeadersInPlace, 30_000);
         List<Reply> waiting =
                 shop.runJob(1500, i -> new Shop.Call("PUT", "/v1/checkouts/w" + i + "?wait=9", challenged(4, 600)));
         world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 50, \"p99\": 100}}"));

@@ -46,10 +46,10 @@ class GatheredCallbacksTest {
     }
 
     @Test
-    void successesAreSavedWithTheLastAndNeedNoPoll() {
+    void successesAreSavedBeforeTheirAnswersAndNeedNoPoll() {
         callBack("a");
         callBack("b");
-        assertThat(savedCaptures()).containsExactly("open", "open", "open");
+        assertThat(savedCaptures()).containsExactly("succeeded", "succeeded", "open");
 
         callBack("c");
 
@@ -65,7 +65,7 @@ class GatheredCallbacksTest {
         callBack("c", 501);
 
         time.passMs(500);
-        assertThat(savedCaptures()).containsExactly("open", "open", "open");
+        assertThat(savedCaptures()).containsExactly("succeeded", "succeeded", "open");
         List<Response> scraped = new ArrayList<>();
         callers.getLast()
                 .handle(
@@ -80,7 +80,7 @@ class GatheredCallbacksTest {
     void aRepeatedCallbackDoesNotCountAsASibling() {
         IntStream.range(0, 3).forEach(_ -> callBack("a"));
         callBack("b");
-        assertThat(savedCaptures()).containsExactly("open", "open", "open");
+        assertThat(savedCaptures()).containsExactly("succeeded", "succeeded", "open");
 
         callBack("c");
 
@@ -89,8 +89,10 @@ class GatheredCallbacksTest {
 
     @Test
     void aSuccessWaitsNoLongerThanItsSiblingsFirstPoll() {
-        callBack("a");
-        world.gateway().intercept(_ -> new Response(503, Headers.NONE, new byte[0]));
+        String readable = captureFor("a").id();
+        world.gateway()
+                .intercept(request ->
+                        request.target().endsWith(readable) ? null : new Response(503, Headers.NONE, new byte[0]));
 
         time.passMs(2500);
 
@@ -98,10 +100,10 @@ class GatheredCallbacksTest {
     }
 
     @Test
-    void aNewLeaderFindsWhatTheLastHadOnlyAcknowledged() {
+    void aNewLeaderFindsTheCaptureThatDidNotCallBack() {
         callBack("a");
         callBack("b");
-        assertThat(savedCaptures()).containsExactly("open", "open", "open");
+        assertThat(savedCaptures()).containsExactly("succeeded", "succeeded", "open");
 
         callers.getLast().cutPower();
 
@@ -109,7 +111,7 @@ class GatheredCallbacksTest {
     }
 
     @Test
-    void aCancelRefundsWhatALostLeaderHadOnlyAcknowledged() {
+    void aCancelRefundsAllCapturesAfterItsLeaderIsLost() {
         callBack("a");
         assertThat(world.client().await("POST", CHECKOUT + "/cancel", "").text("status"))
                 .isEqualTo("compensating");
@@ -128,11 +130,15 @@ class GatheredCallbacksTest {
         callBack(seller, 500);
     }
 
-    private void callBack(String seller, long amount) {
-        OperationRecord capture = succeeded(OperationType.CAPTURE).stream()
+    private OperationRecord captureFor(String seller) {
+        return succeeded(OperationType.CAPTURE).stream()
                 .filter(each -> seller.equals(each.seller()))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private void callBack(String seller, long amount) {
+        OperationRecord capture = captureFor(seller);
         String reference =
                 captures().get(SELLERS.indexOf(seller)).path("reference").asString();
         byte[] body =
