@@ -1,5 +1,9 @@
 package pay.tessaly.base;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +15,44 @@ public interface ShardHistory {
     /** For a record that is only found by its position. */
     String NO_KEY = "";
 
-    /** @param next the position of the record after it */
-    record Item(long position, long next, int kind, String key, Decoder value) {
+    /**
+     * All but its value is always at hand.
+     *
+     * @param next the position of the record after it
+     * @param local its value, unless that is evicted
+     * @param elsewhere gives an evicted value
+     */
+    record Item(
+            long position,
+            long next,
+            int kind,
+            String key,
+            @Nullable Decoder local,
+            @Nullable Function<Item, Decoder> elsewhere) {
+        public Item(long position, long next, int kind, String key, Decoder value) {
+            this(position, next, kind, key, value, null);
+        }
+
+        /**
+         * An {@linkplain Evictable evictable} record's may be a new reader at each call.
+         *
+         * @throws Evicted if it has yet to be fetched
+         */
+        public Decoder value() {
+            return local != null ? local : requireNonNull(elsewhere).apply(this);
+        }
+
         /** The same record, with a second reader of its value. */
         public Item fork() {
-            return new Item(position, next, kind, key, value.fork());
+            return local == null ? this : new Item(position, next, kind, key, local.fork());
         }
+    }
+
+    /** Says which old records' values may leave the local disks. It is asked on another thread, and so must read no state. */
+    @FunctionalInterface
+    interface Evictable {
+        /** @param isHidden whether a later record with its key is known */
+        boolean test(Item record, BooleanSupplier isHidden);
     }
 
     /** Returns the record's position. A later record with the same key hides this one from {@link #find}. */

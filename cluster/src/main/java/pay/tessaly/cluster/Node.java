@@ -20,6 +20,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.archive.control.ArchiveControl;
+import pay.tessaly.cluster.archive.tier.SegmentReader;
 import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.directory.Directory;
@@ -73,6 +74,7 @@ public final class Node {
     private final List<Replicas> replicas = new ArrayList<>();
     private final Departure departure = new Departure();
     private final Storage storage;
+    private final SegmentReader segments;
     private final LineageCheck lineage;
     private final Membership membership;
     private final ClusterClock clock;
@@ -116,12 +118,14 @@ public final class Node {
                 new Membership(reactors.getFirst(), config, host, clock, slowness, departure::hasBegun, this::place);
         readiness = new Readiness(self, view, departure, host.loops().getFirst());
         scatterGather = new ScatterGather(reactors.getFirst(), self.name());
+        segments = new SegmentReader(host.archives(), view);
         storage = new Storage(
                 host.withLogWriter(slowness.logWriter()),
                 config.logSegmentBytes(),
                 config.keyHashBits(),
                 self.name(),
-                view);
+                view,
+                segments);
         Loop first = reactors.getFirst().loop();
         MessageBatcher unchecked =
                 new MessageBatcher(first, view, (address, packet) -> network.send(0, address, packet));
@@ -377,6 +381,10 @@ public final class Node {
 
     public ArchiveControl archive() {
         return archive;
+    }
+
+    public SegmentReader segments() {
+        return segments;
     }
 
     public DamageCounts damage() {

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.host;
 
+import pay.tessaly.base.Evicted;
+
 /** A replica's stored data can't be believed. It stops, and goes on once the part that is named has been repaired. */
 public final class CorruptException extends RuntimeException {
     public enum Part {
@@ -47,6 +49,12 @@ public final class CorruptException extends RuntimeException {
             code.run();
         } catch (CorruptException damage) {
             throw damage;
+        } catch (Evicted unexpected) {
+            // A repair brings the record back to the disk, and the log's replay then finds it.
+            var stop = inHistory(
+                    "the state machine could not " + task + ": " + unexpected.getMessage(), unexpected.position());
+            stop.initCause(unexpected);
+            throw stop;
         } catch (RuntimeException | StackOverflowError | AssertionError bug) {
             var halt = new CorruptException("the state machine failed to " + task + ": " + bug, Part.STATE_MACHINE, 0);
             halt.initCause(bug);

@@ -17,6 +17,9 @@ public interface Disk {
     /** The whole of a file, or null if there is none. */
     byte @Nullable [] read(String name);
 
+    /** A part of a file that isn't kept open. It returns fewer bytes at the file's end, and none if there is no file. */
+    byte[] read(String name, long position, int length);
+
     /** After a crash the file has either its old content or this one; on return, this one. */
     void replace(String name, byte[] content);
 
@@ -48,6 +51,9 @@ public interface Disk {
         void write(long position, byte[] bytes, int length);
 
         void truncate(long size);
+
+        /** Gives a stretch's space back, if the file system can. It then reads as zeros, and the file keeps its size. */
+        void punchHole(long position, long length);
 
         void sync();
 

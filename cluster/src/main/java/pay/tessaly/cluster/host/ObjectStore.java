@@ -29,6 +29,9 @@ public interface ObjectStore {
     /** Empty only if the store says that it has no such object. */
     CompletableFuture<Optional<byte[]>> get(String name);
 
+    /** A range that starts within an object, cut short at its end. However many of these wait, they hold up no other call. */
+    CompletableFuture<Optional<byte[]>> get(String name, int from, int length);
+
     /**
      * The last parts of the names of the objects and folders directly inside a folder, sorted as text. The top is "". A
      * folder whose objects have all been deleted may still be listed.

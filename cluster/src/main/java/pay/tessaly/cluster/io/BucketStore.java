@@ -51,6 +51,7 @@ public final class BucketStore implements ObjectStore {
     private final BucketAddress address;
     private final Map<String, String> environment;
     private final StoreThreads threads = new StoreThreads(CONNECTIONS);
+    private final StoreThreads rangeThreads = new StoreThreads(CONNECTIONS);
     private @Nullable S3Client client;
 
     /** @throws IllegalArgumentException if it isn't a bucket's address */
@@ -92,11 +93,20 @@ public final class BucketStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String name) {
-        return call("read", name, s3 -> {
+        return read(threads, name, null);
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String name, int from, int length) {
+        return read(rangeThreads, name, "bytes=" + from + '-' + (from + length - 1));
+    }
+
+    private CompletableFuture<Optional<byte[]>> read(StoreThreads readers, String name, @Nullable String range) {
+        return call(readers, "read", name, s3 -> {
             try {
-                return Optional.of(
-                        s3.getObjectAsBytes(get -> get.bucket(address.bucket()).key(keyOf(name)))
-                                .asByteArrayUnsafe());
+                return Optional.of(s3.getObjectAsBytes(get ->
+                                get.bucket(address.bucket()).key(keyOf(name)).range(range))
+                        .asByteArrayUnsafe());
             } catch (NoSuchKeyException _) {
                 return Optional.empty();
             }
@@ -140,9 +150,14 @@ public final class BucketStore implements ObjectStore {
         return address.prefix() + name;
     }
 
-    /** Whatever an answer makes the SDK throw is the store's fault, and mustn't stop the node. */
     private <T> CompletableFuture<T> call(String verb, String name, Function<S3Client, T> request) {
-        return threads.call(
+        return call(threads, verb, name, request);
+    }
+
+    /** Whatever an answer makes the SDK throw is the store's fault, and mustn't stop the node. */
+    private <T> CompletableFuture<T> call(
+            StoreThreads callers, String verb, String name, Function<S3Client, T> request) {
+        return callers.call(
                 verb + " s3://" + address.bucket() + '/' + keyOf(name) + " at " + address.endpoint(), () -> {
                     try {
                         return request.apply(client());
@@ -186,7 +201,7 @@ public final class BucketStore implements ObjectStore {
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                     .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
                     .httpClientBuilder(Apache5HttpClient.builder()
-                            .maxConnections(CONNECTIONS)
+                            .maxConnections(2 * CONNECTIONS)
                             .socketTimeout(SILENCE)
                             .expectContinueEnabled(false)
                             .proxyConfiguration(ProxyConfiguration.builder()

@@ -117,6 +117,18 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public byte[] read(String name, long position, int length) {
+        Path path = root.resolve(name);
+        try (FileChannel channel = FileChannel.open(path)) {
+            return new OpenFile(path, channel).read(position, length);
+        } catch (NoSuchFileException _) {
+            return new byte[0];
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    @Override
     public void replace(String name, byte[] content) {
         File draft = open(name + ".new");
         draft.truncate(0);
@@ -288,6 +300,15 @@ public final class FileDisk implements Disk {
         @Override
         public void truncate(long size) {
             io(() -> channel.truncate(size));
+        }
+
+        @Override
+        public void punchHole(long position, long length) {
+            if (!Libc.punchHole(path, position, length)) {
+                LOG.warn(
+                        "{} keeps the space of its evicted history, since no hole could be punched in it; use ext4 or XFS",
+                        path);
+            }
         }
 
         /** Never tried twice: after a failure the kernel may have dropped the pages, and would report success. */

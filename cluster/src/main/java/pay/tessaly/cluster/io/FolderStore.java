@@ -35,6 +35,7 @@ public final class FolderStore implements ObjectStore {
     private final Path root;
     private final Set<Path> durableFolders = ConcurrentHashMap.newKeySet();
     private final StoreThreads threads = new StoreThreads(THREADS);
+    private final StoreThreads rangeThreads = new StoreThreads(THREADS);
 
     public FolderStore(Path folder) {
         root = folder.toAbsolutePath().normalize();
@@ -54,9 +55,19 @@ public final class FolderStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String name) {
-        return call("read", name, () -> {
+        return read(threads, name, 0, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String name, int from, int length) {
+        return read(rangeThreads, name, from, length);
+    }
+
+    private CompletableFuture<Optional<byte[]>> read(StoreThreads readers, String name, int from, int length) {
+        return call(readers, "read", name, () -> {
             try (FileChannel file = FileChannel.open(root.resolve(name))) {
-                ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.size()));
+                ByteBuffer content = ByteBuffer.allocate(Math.clamp(file.size() - from, 0, length));
+                file.position(from);
                 while (content.position() < content.capacity()) {
                     if (file.read(nextPart(content)) < 0) {
                         throw new IOException("it shrank while it was read");
@@ -157,7 +168,11 @@ public final class FolderStore implements ObjectStore {
     }
 
     private <T> CompletableFuture<T> call(String verb, String name, StoreThreads.Io<T> io) {
-        return threads.call(verb + ' ' + root.resolve(name), () -> {
+        return call(threads, verb, name, io);
+    }
+
+    private <T> CompletableFuture<T> call(StoreThreads callers, String verb, String name, StoreThreads.Io<T> io) {
+        return callers.call(verb + ' ' + root.resolve(name), () -> {
             try {
                 return io.run();
             } catch (IOException | UncheckedIOException failure) {

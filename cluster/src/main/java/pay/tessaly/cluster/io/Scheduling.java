@@ -7,9 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -53,7 +51,7 @@ public final class Scheduling {
 
     /** Makes the calling thread leave most of a contended core to others. */
     static void lowerPriority() {
-        call("nice", FunctionDescriptor.ofVoid(JAVA_INT), NICE);
+        Libc.call("nice", FunctionDescriptor.ofVoid(JAVA_INT), NICE);
     }
 
     /**
@@ -69,10 +67,10 @@ public final class Scheduling {
         FunctionDescriptor syscall = FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG);
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-            call("syscall", syscall, calls.get, 0L, attributes, ATTRIBUTES_BYTES, 0L);
+            Libc.call("syscall", syscall, calls.get, 0L, attributes, ATTRIBUTES_BYTES, 0L);
             attributes.set(JAVA_LONG, FLAGS_OFFSET, NOT_INHERITED);
             attributes.set(JAVA_LONG, SLICE_OFFSET, SHORTEST_SLICE_NS);
-            call("syscall", syscall, calls.set, 0L, attributes, 0L, 0L);
+            Libc.call("syscall", syscall, calls.set, 0L, attributes, 0L, 0L);
         }
     }
 
@@ -92,22 +90,11 @@ public final class Scheduling {
             for (Path thread : threads) {
                 if (Files.readString(thread.resolve("comm")).contains(" CompilerThre")) {
                     int id = Integer.parseInt(String.valueOf(thread.getFileName()));
-                    call("setpriority", setPriority, PRIO_PROCESS, id, COMPILER_NICE);
+                    Libc.call("setpriority", setPriority, PRIO_PROCESS, id, COMPILER_NICE);
                 }
             }
         } catch (IOException | DirectoryIteratorException failure) {
             LOG.warn("the compiler keeps its usual priority: {}", failure.toString());
-        }
-    }
-
-    @SuppressWarnings("restricted")
-    private static void call(String function, FunctionDescriptor signature, Object... arguments) {
-        Linker linker = Linker.nativeLinker();
-        MethodHandle handle = linker.downcallHandle(linker.defaultLookup().findOrThrow(function), signature);
-        try {
-            handle.invokeWithArguments(arguments);
-        } catch (Throwable impossible) {
-            throw new IllegalStateException(impossible);
         }
     }
 }

@@ -35,6 +35,22 @@ public final class EncryptedStore implements ObjectStore {
                 .thenApplyAsync(found -> found.map(stored -> Envelope.unwrap(key, name, stored)), workers);
     }
 
+    /** It takes two calls: for the start of the object's table, and for the blocks that have the range. */
+    @Override
+    public CompletableFuture<Optional<byte[]>> get(String name, int from, int length) {
+        return store.get(name, 0, Envelope.headBytes(from + length))
+                .thenComposeAsync(
+                        found -> {
+                            if (found.isEmpty()) {
+                                return CompletableFuture.completedFuture(found);
+                            }
+                            Envelope.Range range = new Envelope.Range(key, name, found.get(), from, length);
+                            return store.get(name, range.storedFrom(), range.storedBytes())
+                                    .thenApplyAsync(blocks -> blocks.map(stored -> range.unwrap(stored, 0)), workers);
+                        },
+                        workers);
+    }
+
     @Override
     public CompletableFuture<List<String>> list(String folder, String after) {
         return store.list(folder, after);

@@ -18,7 +18,7 @@ import pay.tessaly.cluster.host.StoreException.Kind;
 
 /**
  * An object's stored form. Its header is the form's number, the key's id, a salt, the content's length and a checksum of
- * those. Then each 64 KiB of the content follow, compressed and encrypted by themselves, after their stored length. A
+ * those. Each 64 KiB of the content are a block, compressed and encrypted by itself. A table of their stored lengths comes before them. A
  * block's tag covers the header and the block's number, so no block can be changed, moved or left out.
  */
 final class Envelope {
@@ -39,66 +39,123 @@ final class Envelope {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         header.putInt(FORM).putLong(key.id()).put(salt).putInt(content.length).putInt(checksum(header.array()));
         var out = new ByteArrayOutputStream(HEADER_BYTES + content.length / 2);
-        out.writeBytes(header.array());
+        ByteBuffer head = ByteBuffer.allocate(headBytes(content.length)).put(header.array());
+        out.writeBytes(head.array());
         byte[] packed = new byte[(int) Zstd.compressBound(Math.min(content.length, BLOCK_BYTES))];
         try (ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL)) {
-            Blocks blocks = new Blocks(Cipher.ENCRYPT_MODE, key.forObject(name, salt), header.array());
+            Blocks blocks = new Blocks(Cipher.ENCRYPT_MODE, key.forObject(name, salt), header.array(), 0);
             int from = 0;
             do {
                 int length = Math.min(content.length - from, BLOCK_BYTES);
                 byte[] block =
                         blocks.next(packed, 0, zstd.compressByteArray(packed, 0, packed.length, content, from, length));
-                out.writeBytes(
-                        ByteBuffer.allocate(Integer.BYTES).putInt(block.length).array());
+                head.putInt(block.length);
                 out.writeBytes(block);
                 from += length;
             } while (from < content.length);
         } catch (GeneralSecurityException impossible) {
             throw new IllegalStateException(impossible);
         }
-        return out.toByteArray();
+        return ByteBuffer.wrap(out.toByteArray()).put(head.array()).array();
     }
 
     static byte[] unwrap(ArchiveKey key, String name, byte[] stored) {
-        ByteBuffer in = ByteBuffer.wrap(stored);
-        if (stored.length < HEADER_BYTES || in.getInt(HEADER_BYTES - Integer.BYTES) != checksum(stored)) {
-            throw damaged(name);
-        }
-        if (in.getInt() != FORM) {
-            throw new StoreException(Kind.UNREADABLE, "the object " + name + " was written by a later release");
-        }
-        if (in.getLong() != key.id()) {
-            throw new StoreException(
-                    Kind.UNREADABLE,
-                    "the object " + name + " is encrypted under another key than this " + key.source()
-                            + ": use the " + ArchiveKey.VARIABLE
-                            + " of the nodes that wrote it, or their TPAY_CLUSTER_SECRET if they had none");
-        }
-        byte[] salt = new byte[SALT_BYTES];
-        byte[] content = new byte[in.get(salt).getInt()];
-        in.position(HEADER_BYTES);
-        try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
-            Blocks blocks =
-                    new Blocks(Cipher.DECRYPT_MODE, key.forObject(name, salt), Arrays.copyOf(stored, HEADER_BYTES));
-            int filled = 0;
-            do {
-                int length = in.remaining() < Integer.BYTES ? 0 : in.getInt();
-                if (length < TAG_BYTES || length > in.remaining()) {
+        Range whole = new Range(key, name, stored, 0, Integer.MAX_VALUE);
+        return whole.unwrap(stored, whole.storedFrom());
+    }
+
+    /** So many first bytes of an object say where its content lies, as far as this offset. */
+    static int headBytes(int contentUpTo) {
+        return HEADER_BYTES + Integer.BYTES * blocksFor(contentUpTo);
+    }
+
+    private static int blocksFor(int contentBytes) {
+        return Math.max(1, Math.ceilDiv(contentBytes, BLOCK_BYTES));
+    }
+
+    /** The blocks that have a range of an object's content. */
+    static final class Range {
+        private final String name;
+        private final SecretKey objectKey;
+        private final byte[] header;
+        private final int contentBytes;
+        private final int start;
+        private final int end;
+        private final int firstBlock;
+
+        /** Where in the object each of its blocks starts, and where the last one ends. */
+        private final int[] bounds;
+
+        /** @param head the object's {@linkplain #headBytes first bytes} */
+        Range(ArchiveKey key, String name, byte[] head, int from, int length) {
+            ByteBuffer in = ByteBuffer.wrap(head);
+            if (head.length < HEADER_BYTES || in.getInt(HEADER_BYTES - Integer.BYTES) != checksum(head)) {
+                throw damaged(name);
+            }
+            if (in.getInt() != FORM) {
+                throw new StoreException(Kind.UNREADABLE, "the object " + name + " was written by a later release");
+            }
+            if (in.getLong() != key.id()) {
+                throw new StoreException(
+                        Kind.UNREADABLE,
+                        "the object " + name + " is encrypted under another key than this " + key.source()
+                                + ": use the " + ArchiveKey.VARIABLE
+                                + " of the nodes that wrote it, or their TPAY_CLUSTER_SECRET if they had none");
+            }
+
+            byte[] salt = new byte[SALT_BYTES];
+            this.name = name;
+            contentBytes = in.get(salt).getInt();
+            objectKey = key.forObject(name, salt);
+            header = Arrays.copyOf(head, HEADER_BYTES);
+            start = Math.min(from, contentBytes);
+            end = start + Math.min(length, contentBytes - start);
+            firstBlock = Math.min(start / BLOCK_BYTES, blocksFor(end) - 1);
+            int[] all = new int[blocksFor(end) + 1];
+            all[0] = headBytes(contentBytes);
+            in.position(HEADER_BYTES);
+            for (int block = 1; block < all.length; block++) {
+                int storedBytes = in.remaining() < Integer.BYTES ? 0 : in.getInt();
+                if (storedBytes < TAG_BYTES || storedBytes > 2 * BLOCK_BYTES) {
                     throw damaged(name);
                 }
-                byte[] packed = blocks.next(stored, in.position(), length);
-                in.position(in.position() + length);
-                filled += zstd.decompressByteArray(content, filled, content.length - filled, packed, 0, packed.length);
-            } while (filled < content.length);
-        } catch (AEADBadTagException _) {
-            throw damaged(name);
-        } catch (GeneralSecurityException impossible) {
-            throw new IllegalStateException(impossible);
+                all[block] = all[block - 1] + storedBytes;
+            }
+            bounds = Arrays.copyOfRange(all, firstBlock, all.length);
         }
-        if (in.hasRemaining()) {
-            throw damaged(name);
+
+        int storedFrom() {
+            return bounds[0];
         }
-        return content;
+
+        int storedBytes() {
+            return bounds[bounds.length - 1] - bounds[0];
+        }
+
+        /** @param offset from where these bytes are its blocks, and nothing else */
+        byte[] unwrap(byte[] stored, int offset) {
+            if (stored.length - offset != storedBytes()) {
+                throw damaged(name);
+            }
+            int skipped = firstBlock * BLOCK_BYTES;
+            byte[] content = new byte[Math.min(contentBytes - skipped, (bounds.length - 1) * BLOCK_BYTES)];
+            try (ZstdDecompressCtx zstd = new ZstdDecompressCtx()) {
+                Blocks blocks = new Blocks(Cipher.DECRYPT_MODE, objectKey, header, firstBlock);
+                for (int block = 0, filled = 0; block < bounds.length - 1; block++) {
+                    byte[] packed =
+                            blocks.next(stored, offset + bounds[block] - bounds[0], bounds[block + 1] - bounds[block]);
+                    filled += zstd.decompressByteArray(
+                            content, filled, content.length - filled, packed, 0, packed.length);
+                }
+            } catch (AEADBadTagException _) {
+                throw damaged(name);
+            } catch (GeneralSecurityException impossible) {
+                throw new IllegalStateException(impossible);
+            }
+            return end - start == content.length
+                    ? content
+                    : Arrays.copyOfRange(content, start - skipped, end - skipped);
+        }
     }
 
     private static int checksum(byte[] header) {
@@ -119,7 +176,8 @@ final class Envelope {
         private final byte[] header;
         private int number;
 
-        Blocks(int mode, SecretKey key, byte[] header) throws GeneralSecurityException {
+        Blocks(int mode, SecretKey key, byte[] header, int first) throws GeneralSecurityException {
+            number = first;
             this.mode = mode;
             this.key = key;
             this.header = header;

@@ -40,6 +40,9 @@ final class Export {
     /** A retired replica's {@link HandoffState}, from the disk if need be. */
     static final int KEPT_STATE = 26;
 
+    /** Only where old history is evicted, and so from level V0_5 on. */
+    static final int OUTLINE = 27;
+
     private static final long KEEP_UNUSED_MS = 10_000;
 
     private final Loop loop;
@@ -80,17 +83,29 @@ final class Export {
     void serve(Decoder request, @Nullable StateMachine stateMachine, Consumer<Answer> reply) {
         usedMs = loop.nowMs();
         int type = request.count();
-        Consumer<byte @Nullable []> sendRecords = records ->
-                reply.accept(records == null ? Answer.unavailable("no record starts there") : new Answer.Ok(records));
+        Consumer<byte @Nullable []> sendRecords =
+                records -> reply.accept(records == null ? refusalOfRecords() : new Answer.Ok(records));
         if (type == HISTORY || type == HISTORY_IF_VALID) {
             store.readHistory(request.number(), PIECE_BYTES, sendRecords);
         } else if (type == HISTORY_PIECE) {
             readAhead.serve(request.number(), Math.min(request.count(), MAX_PIECE_BYTES), sendRecords);
+        } else if (type == OUTLINE) {
+            store.readOutline(request.number(), request.number(), sendRecords);
         } else if (stateMachine == null) {
             reply.accept(Answer.unavailable("the replica is being loaded"));
         } else {
             serve(type, request, stateMachine, reply);
         }
+    }
+
+    private Answer refusalOfRecords() {
+        String storeFault = store.cold().lastFailure();
+        return storeFault.isEmpty() ? Answer.unavailable("no record starts there") : refusalFor(storeFault);
+    }
+
+    /** The answer to any call that needs an evicted record, which couldn't be fetched. */
+    static Answer refusalFor(String storeFault) {
+        return Answer.unavailable("this needs old history from the archive's store, but " + storeFault);
     }
 
     private void serve(int type, Decoder request, StateMachine stateMachine, Consumer<Answer> reply) {

@@ -4,7 +4,9 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.ColdTier;
 import pay.tessaly.cluster.store.Records;
 import pay.tessaly.cluster.store.Scrubber;
 import pay.tessaly.cluster.store.ShardLog;
@@ -23,6 +25,7 @@ final class HistoryRepair {
     private final int shard;
     private final Scrubber scrubber;
     private final ShardLog log;
+    private final ColdTier cold;
     private boolean fetching;
     private boolean halted;
     private long nextMs;
@@ -34,6 +37,7 @@ final class HistoryRepair {
         this.shard = shard;
         scrubber = store.scrubber();
         log = store.log();
+        cold = store.cold();
         nextMs = reactor.loop().nowMs();
         progressMs = nextMs;
     }
@@ -64,22 +68,49 @@ final class HistoryRepair {
         }
         fetching = true;
         RemoteReplica peer = new RemoteReplica(reactor.router(), shard, placement.address(shard, replicaId));
+        if (Tiering.isUsed(placement) && position <= cold.end()) {
+            cold.diagnose(position, to -> fetchOutline(peer, position, to), () -> fetchRecords(peer, position));
+        } else {
+            fetchRecords(peer, position);
+        }
+    }
+
+    /** Damage just after the last outline may be the hole that a lost one has left. */
+    private void fetchOutline(RemoteReplica peer, long position, long to) {
+        peer.outline(position, to, outline -> {
+            if (outline != null && outline.length > 0) {
+                cold.writeOutline(outline, () -> onRepaired(position));
+            } else if (outline != null && position == cold.end()) {
+                fetchRecords(peer, position);
+            } else {
+                retryLater();
+            }
+        });
+    }
+
+    private void fetchRecords(RemoteReplica peer, long position) {
         peer.historyIfValid(position, records -> {
             if (records != null && records.length == 0) {
                 // The record is in an entry that the peer has yet to apply, and it may be waiting for this replica.
                 peer.committed(log.applied());
             }
             if (records == null || new Records(records, position).next() == null) {
-                fetching = false;
-                nextMs = reactor.loop().nowMs() + RETRY_MS;
+                retryLater();
                 return;
             }
-            scrubber.repair(position, records, () -> {
-                LOG.info("the history of shard {} is repaired from byte {} on", shard, position);
-                fetching = false;
-                progressMs = reactor.loop().nowMs();
-            });
+            scrubber.repair(position, records, () -> onRepaired(position));
         });
+    }
+
+    private void retryLater() {
+        fetching = false;
+        nextMs = reactor.loop().nowMs() + RETRY_MS;
+    }
+
+    private void onRepaired(long position) {
+        LOG.info("the history of shard {} is repaired from byte {} on", shard, position);
+        fetching = false;
+        progressMs = reactor.loop().nowMs();
     }
 
     boolean isHalted() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.ShardStore;
@@ -25,6 +26,7 @@ final class Import {
 
     private final RemoteReplica source;
     private final ShardStore store;
+    private final boolean isTiered;
     private final Consumer<@Nullable Snapshot> done;
     private final List<byte[]> unwritten = new ArrayList<>();
     private long copiedUpTo;
@@ -48,6 +50,7 @@ final class Import {
             Consumer<@Nullable Snapshot> done) {
         loop = reactor.loop();
         pacer = new CopyPacer(paced);
+        isTiered = Tiering.isUsed(reactor.view().newest());
 
         this.source = new RemoteReplica(reactor.router(), shard, source);
         this.store = store;
@@ -63,7 +66,7 @@ final class Import {
         source.lineage(ifAnswered((Lineage theirs) -> {
             pacer.onAnswer(loop.nowMs() - askedMs);
             if (store.log().adopt(theirs)) {
-                copyHistory();
+                copyOutlines();
             } else {
                 LOG.error(
                         "the replica of shard {} at {} has another history, so nothing is copied",
@@ -71,6 +74,28 @@ final class Import {
                         source.address());
                 done.accept(null);
             }
+        }));
+    }
+
+    /** Of what the peer has evicted, this replica takes no more than the peer has kept. */
+    private void copyOutlines() {
+        if (!isTiered) {
+            copyHistory();
+            return;
+        }
+        long askedMs = loop.nowMs();
+        source.outline(store.cold().end(), 0, ifAnswered((byte[] outline) -> {
+            if (outline.length > 0) {
+                long dueMs = askedMs + pacer.periodMs(outline.length);
+                store.cold()
+                        .writeOutline(
+                                outline, () -> loop.schedule(Math.max(0, dueMs - loop.nowMs()), this::copyOutlines));
+                return;
+            }
+            copiedUpTo = Math.max(copiedUpTo, store.cold().end());
+            writingUpTo = copiedUpTo;
+            fetchedUpTo = copiedUpTo;
+            copyHistory();
         }));
     }
 

@@ -24,6 +24,11 @@ public record RemoteReplica(Router router, int shard, String address) {
         fetch(out -> out.number(Export.HISTORY_PIECE).number(from).number(maxBytes), then);
     }
 
+    /** See {@link pay.tessaly.cluster.store.ColdTier#readOutline}. */
+    void outline(long position, long to, Consumer<byte @Nullable []> then) {
+        fetch(out -> out.number(Export.OUTLINE).number(position).number(to), then);
+    }
+
     /** Gives nothing if there is no answer. From level V0_3 on. */
     void appliedIndex(LongConsumer then) {
         fetch(out -> out.number(Export.APPLIED_INDEX), bytes -> {

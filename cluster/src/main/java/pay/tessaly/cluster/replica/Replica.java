@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.archive.tier.Evictor;
 import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -39,6 +40,7 @@ final class Replica {
     private final Disposal disposal;
     private final CopyBackoff backoff;
     private final Heir heir;
+    private final Evictor evictor;
 
     /** Null while it is being loaded. */
     private @Nullable LazyApplier stateMachine;
@@ -63,6 +65,7 @@ final class Replica {
         repair = new HistoryRepair(reactor, shared.node(), id, store);
         disposal = new Disposal(reactor, shared.node(), store.log());
         backoff = new CopyBackoff(reactor, id);
+        evictor = new Evictor(reactor, id, store);
         nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
         heir = new Heir(reactor, store, this::onLastHostAnswered);
@@ -165,6 +168,7 @@ final class Replica {
                 stateMachine.lagging().tick();
             }
             store.tick(stateMachine);
+            evictor.tick(stateMachine::current);
             int replicaId = shard().replicaIdOf(shared.node());
             if (replicaId != Shard.NO_REPLICA_ID && (voter == null || heir.hasAnswer())) {
                 place();

@@ -2,6 +2,8 @@ package pay.tessaly.cluster.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.archive.layout.Segment;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.Shard;
@@ -29,6 +32,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     private final Shard shard;
     private final Function<ShardHistory, M> machines;
     private final OfflineHistory files;
+    private final long keepLocalBytes;
     private @Nullable ShardHistory history;
     private @Nullable M machine;
     private long entry;
@@ -39,7 +43,9 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     private LogObject.@Nullable Name nextObject;
 
     /** @param machines makes the shard's empty state machine */
-    ShardReplay(ArchivedCluster cluster, Disk disk, Shard shard, Function<ShardHistory, M> machines) {
+    ShardReplay(
+            ArchivedCluster cluster, Disk disk, Shard shard, long keepLocalBytes, Function<ShardHistory, M> machines) {
+        this.keepLocalBytes = keepLocalBytes;
         this.cluster = cluster;
         this.disk = disk;
         this.shard = shard;
@@ -47,7 +53,14 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         if (fetchedUpTo().isEmpty()) {
             disk.delete(OfflineHistory.folderOf(shard.id()));
         }
-        files = new OfflineHistory(disk, shard.id());
+        files = new OfflineHistory(disk, shard.id(), this::readSegment);
+    }
+
+    /** For a command from before the cluster began to evict, which brings no records. */
+    private byte[] readSegment(long from, long to) {
+        List<Segment> found = new ArrayList<>();
+        cluster.readHistory(shard.id(), from, to, found::add);
+        return found.getFirst().records();
     }
 
     public Shard shard() {
@@ -109,9 +122,10 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
 
     private void load(Base.Name name) {
         Base base = cluster.store().get(name.in(cluster.epoch()), Base::read);
+        evictOld(base);
         cluster.readHistory(
                 shard.id(),
-                /* from= */ fetchedUpTo().orElse(ShardFiles.START),
+                /* from= */ Math.max(files.evictedUpTo(), fetchedUpTo().orElse(ShardFiles.START)),
                 /* upTo= */ base.tail().from(),
                 segment -> {
                     files.write(segment.from(), segment.records());
@@ -123,6 +137,29 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         entry = name.entry();
         nextObject = name.log();
         open(base.historyEnd()).load(new Decoder(base.image()));
+    }
+
+    /** Every segment is read, but no disk need have room for more than the cluster kept. */
+    private void evictOld(Base base) {
+        if (files.evictedUpTo() > base.tail().from()) {
+            saveFetched(ShardFiles.START);
+            files.deleteOutlines();
+        }
+        long limit = Math.min(base.tail().from(), base.historyEnd() - keepLocalBytes);
+        if (limit <= files.evictedUpTo()) {
+            return;
+        }
+        M asked = machines.apply(files.unopened());
+        asked.load(new Decoder(base.image()));
+        ShardHistory.Evictable rule = asked.evictable();
+        if (rule != null) {
+            saveFetched(fetchedUpTo().orElse(ShardFiles.START));
+            cluster.readHistory(
+                    shard.id(),
+                    files.evictedUpTo(),
+                    limit,
+                    segment -> files.evict(segment.from(), segment.records(), rule));
+        }
     }
 
     private M open(long historyEnd) {

@@ -29,6 +29,11 @@ public interface StateMachine extends Encodable {
     /** Called on every replica as entries commit, ten times a second at most. It must not change the state. */
     default void tick() {}
 
+    /** Which of the records so far may leave the local disks, or null if none may. No later command may read those without bringing them. */
+    default ShardHistory.@Nullable Evictable evictable() {
+        return null;
+    }
+
     /** This replica now leads, and has applied all that earlier leaders committed. */
     LeaderRole lead(Leader leader);
 }

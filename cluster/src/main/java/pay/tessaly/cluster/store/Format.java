@@ -24,7 +24,8 @@ public enum Format {
     LAST_TIME,
     /** How far a restore from an archive has come with a shard. */
     RESTORE,
-    INDEX;
+    INDEX,
+    OUTLINE;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -25,6 +26,7 @@ final class History implements ShardHistory {
     private final Jobs jobs;
     private final Encoder record = new Encoder();
     private final HistoryTail tail;
+    private final EvictedRecords evicted;
     private final KeyHash.Records candidates = this::readIfOf;
 
     /** The keys since the last checkpoint. */
@@ -41,7 +43,15 @@ final class History implements ShardHistory {
     private long lastReadFrom;
     private byte[] lastRead = {};
 
+    /** For a history of which nothing is evicted. */
     History(HistoryFile stored, Jobs jobs, long end) {
+        this(stored, jobs, end, (_, page, _) -> {
+            throw stored.corrupt(page.from());
+        });
+    }
+
+    History(HistoryFile stored, Jobs jobs, long end, EvictedRecords.Pages pages) {
+        evicted = new EvictedRecords(stored, pages);
         this.stored = stored;
         this.jobs = jobs;
         recent = new RecentKeys(stored.index().hashing(), 0, candidates);
@@ -107,6 +117,9 @@ final class History implements ShardHistory {
     }
 
     private @Nullable Item tryReadFile(long position) {
+        if (position < stored.outlines().end()) {
+            return evicted.read(position);
+        }
         long offset = position - lastReadFrom;
         Item item = offset >= 0 && offset < lastRead.length
                 ? HistoryFile.next(new Decoder(lastRead, (int) offset, lastRead.length), position)
@@ -128,6 +141,23 @@ final class History implements ShardHistory {
         if (position < HistoryFile.START || position > end()) {
             return false;
         }
+        while (position < Math.min(stored.outlines().end(), writtenEnd())) {
+            List<Item> outlined = evicted.from(position);
+            if (outlined.isEmpty()) {
+                return false;
+            }
+            for (Item item : outlined) {
+                if (item.position() >= end() || !visitor.test(item)) {
+                    return true;
+                }
+            }
+            position = outlined.getLast().next();
+        }
+        return scanWhole(position, visitor);
+    }
+
+    private boolean scanWhole(long from, Predicate<Item> visitor) {
+        long position = from;
         Decoder in = new Decoder(new byte[0]);
         if (position < end()) {
             in = bytesAt(position, READ_AHEAD_BYTES);
@@ -152,7 +182,7 @@ final class History implements ShardHistory {
 
     /** Tells a client's wrong position, which must not stop this replica, from damage. */
     private void requireInsideRecord(long position) {
-        if (position < writtenEnd()) {
+        if (position >= stored.outlines().end() && position < writtenEnd()) {
             stored.requireInsideRecord(position, writtenEnd());
         }
     }

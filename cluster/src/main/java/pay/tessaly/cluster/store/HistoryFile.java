@@ -30,6 +30,7 @@ final class HistoryFile {
     private final DamageCounts counts;
     private final Disk.File file;
     private final KeyIndex index;
+    private final Outlines outlines;
     private volatile HistoryChecksums checksums;
 
     /** Whether the index was deleted for damage, and has yet to catch up. */
@@ -46,6 +47,7 @@ final class HistoryFile {
         name = folder + "/history";
         indexName = folder + "/index";
         index = new KeyIndex(disk, indexName, new KeyHash(checksums.historyId(), keyHashBits));
+        outlines = new Outlines(disk, folder);
         file = disk.open(name);
         byte[] start = file.read(0, MAX_RECORD_BYTES);
         if (!Format.HISTORY.readHeader(new Decoder(start), name)) {
@@ -72,6 +74,15 @@ final class HistoryFile {
 
     void sync() {
         file.sync();
+    }
+
+    Outlines outlines() {
+        return outlines;
+    }
+
+    /** Leaves a hole where the records before this position were. */
+    void free(long upTo) {
+        file.punchHole(START, upTo - START);
     }
 
     HistoryChecksums.Plain plain() {
@@ -130,9 +141,10 @@ final class HistoryFile {
      */
     void requireInsideRecord(long position, long upTo) {
         HistoryChecksums now = checksums;
+        long first = outlines.end();
         long damageStart = 0;
-        for (long windowEnd = position; damageStart == 0 && windowEnd > START; windowEnd -= MAX_RECORD_BYTES) {
-            long from = Math.max(START, windowEnd - MAX_RECORD_BYTES);
+        for (long windowEnd = position; damageStart == 0 && windowEnd > first; windowEnd -= MAX_RECORD_BYTES) {
+            long from = Math.max(first, windowEnd - MAX_RECORD_BYTES);
             byte[] around = file.read(from, (int) Math.min(upTo - from, 2L * MAX_RECORD_BYTES));
             for (int at = (int) (windowEnd - from) - 1; at >= 0; at--) {
                 int end = Frames.end(around, at, Math.min(around.length, at + MAX_RECORD_BYTES));
@@ -144,12 +156,12 @@ final class HistoryFile {
                 }
             }
         }
-        throw corrupt(Math.max(damageStart, START));
+        throw corrupt(Math.max(damageStart, first));
     }
 
     /** Makes the history ready to be read as far as a checkpoint. An index that can't be trusted is built again. */
     void prepare(long end) {
-        if (file.size() < end) {
+        if (Math.max(file.size(), outlines.end()) < end) {
             requireInsideRecord(file.size(), end);
         }
         try {
@@ -196,7 +208,9 @@ final class HistoryFile {
             IndexEntries entries = new IndexEntries(0);
             long position = index.coveredUpTo();
             while (position < end && entries.size() < KEYS_PER_RUN) {
-                position = collectKeys(position, end, entries);
+                position = position < outlines.end()
+                        ? collectOutlinedKeys(position, end, entries)
+                        : collectKeys(position, end, entries);
             }
             index.add(entries, position);
             if (position < end) {
@@ -210,9 +224,7 @@ final class HistoryFile {
         Decoder in = new Decoder(read(from, (int) Math.min(end - from, INDEX_STEP_BYTES)));
         long position = from;
         for (ShardHistory.Item item = next(in, position); item != null; item = next(in, position)) {
-            if (!item.key().isEmpty()) {
-                entries.add(index.hashing().of(item.key()), index.hashing().place(item.key(), position));
-            }
+            collectKey(item, entries);
             position = item.next();
         }
         if (position == from) {
@@ -220,6 +232,21 @@ final class HistoryFile {
             throw misled(position);
         }
         return position;
+    }
+
+    private long collectOutlinedKeys(long from, long end, IndexEntries entries) {
+        outlines.forEachFrom(from, item -> {
+            if (item.position() < end) {
+                collectKey(item, entries);
+            }
+        });
+        return Math.min(end, outlines.at(from).to());
+    }
+
+    private void collectKey(ShardHistory.Item item, IndexEntries entries) {
+        if (!item.key().isEmpty()) {
+            entries.add(index.hashing().of(item.key()), index.hashing().place(item.key(), item.position()));
+        }
     }
 
     /** Like {@link #indexUpTo}, but it needn't read the records after {@code from} again, since these are their keys. */

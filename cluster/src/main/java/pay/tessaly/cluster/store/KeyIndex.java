@@ -77,6 +77,16 @@ final class KeyIndex {
     /** @throws CorruptException if the index is damaged */
     synchronized @Nullable Item find(String key, long hash, KeyHash.Records records) {
         Invariant.check(isOpen, "a closed index, in which every id would look new, is never asked");
+        return search(key, hash, records);
+    }
+
+    /** For the worker, which needs no lock. It goes by the hashes alone. */
+    boolean hasLater(Item item) {
+        return search(item.key(), hashing.of(item.key()), (_, _, position) -> position > item.position() ? item : null)
+                != null;
+    }
+
+    private @Nullable Item search(String key, long hash, KeyHash.Records records) {
         Item item = null;
         for (int each = runs.size() - 1; item == null && each >= 0; each--) {
             IndexRun run = runs.get(each);

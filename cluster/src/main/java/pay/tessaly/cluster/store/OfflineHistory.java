@@ -2,16 +2,25 @@ package pay.tessaly.cluster.store;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.Disk;
 
 /** A shard's history and index in a folder that no node is using, in a backup's form. Its caller's thread does the disk work. */
 public final class OfflineHistory implements AutoCloseable {
+    /** Gives the records of the archive's segment with these bounds. It may block. */
+    @FunctionalInterface
+    public interface Archive {
+        byte[] segment(long from, long to);
+    }
+
     private final HistoryFile file;
+    private final Archive archive;
     private @Nullable History history;
 
-    public OfflineHistory(Disk disk, int shard) {
+    public OfflineHistory(Disk disk, int shard, Archive archive) {
+        this.archive = archive;
         file = new HistoryFile(
                 disk,
                 Storage.folderOf(shard),
@@ -30,16 +39,45 @@ public final class OfflineHistory implements AutoCloseable {
         file.write(position, records, records.length);
     }
 
+    /** Where the outlines end. */
+    public long evictedUpTo() {
+        return file.outlines().end();
+    }
+
+    /** Keeps only the outline of the segment that comes next. */
+    public void evict(long position, byte[] records, ShardHistory.Evictable rule) {
+        Outlines outlines = file.outlines();
+        outlines.put(outlines.make(position, records, item -> rule.test(item, () -> false)));
+        file.free(outlines.end());
+    }
+
+    /** The history must then be written from its start. */
+    public void deleteOutlines() {
+        file.outlines().delete();
+    }
+
+    /** For a state machine that is only loaded and looked at. */
+    public ShardHistory unopened() {
+        return historyEndingAt(HistoryFile.START);
+    }
+
     /** For a state machine whose history ends here. What the file has beyond is overwritten. */
     public ShardHistory openAt(long end) {
         file.prepare(end);
-        history = new History(
+        history = historyEndingAt(end);
+        return history;
+    }
+
+    private History historyEndingAt(long end) {
+        return new History(
                 file,
                 new Jobs(Runnable::run, Runnable::run, damage -> {
                     throw damage;
                 }),
-                end);
-        return history;
+                end,
+                (outline, page, _) -> Arrays.copyOfRange(
+                        archive.segment(outline.from(), outline.to()), (int) (page.from() - outline.from()), (int)
+                                (page.to() - outline.from())));
     }
 
     public void sync() {

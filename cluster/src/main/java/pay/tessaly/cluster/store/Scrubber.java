@@ -49,16 +49,26 @@ public final class Scrubber {
                     this::report);
         } else if (from < upTo) {
             jobs.attempt(
-                    () -> from + file.get().records(from, upTo, STEP_BYTES).length,
-                    end -> checkedUpTo = end < upTo ? end : HistoryFile.START,
-                    this::report);
+                    () -> check(from, upTo), end -> checkedUpTo = end < upTo ? end : HistoryFile.START, this::report);
         }
+    }
+
+    /** Returns how far it has got. */
+    private long check(long from, long upTo) {
+        Outlines outlines = file.get().outlines();
+        if (from >= outlines.end()) {
+            return from + file.get().records(from, upTo, STEP_BYTES).length;
+        }
+        var _ = outlines.fileAt(from);
+        return outlines.at(from).to();
     }
 
     private boolean addSalts(long upTo) {
         HistoryFile history = file.get();
         HistoryChecksums.Plain plain = history.plain();
-        if (plain.from() < Math.min(upTo, plain.upTo())) {
+        if (plain.from() < history.outlines().end()) {
+            history.setPlain(new HistoryChecksums.Plain(history.outlines().end(), plain.upTo()));
+        } else if (plain.from() < Math.min(upTo, plain.upTo())) {
             byte[] records = history.records(plain.from(), upTo, REWRITE_STEP_BYTES);
             history.write(plain.from(), records, records.length);
             history.sync();
@@ -93,17 +103,21 @@ public final class Scrubber {
     /** @param records a peer's, from that position on */
     public void repair(long position, byte[] records, Runnable then) {
         boolean blocking = isBlocking();
-        jobs.run(() -> overwrite(position, records, blocking), () -> {
-            NavigableSet<Long> covered = damaged.subSet(position, true, position + records.length, false);
-            covered.forEach(_ -> counts.countRepaired(DamageCounts.Part.HISTORY));
-            covered.clear();
-            then.run();
-            Runnable waiting = awaitingRepair;
-            if (waiting != null && damaged.isEmpty()) {
-                awaitingRepair = null;
-                waiting.run();
-            }
-        });
+        jobs.run(
+                () -> overwrite(position, records, blocking),
+                () -> noteRepaired(position, position + records.length, then));
+    }
+
+    void noteRepaired(long from, long to, Runnable then) {
+        NavigableSet<Long> covered = damaged.subSet(from, true, to, false);
+        covered.forEach(_ -> counts.countRepaired(DamageCounts.Part.HISTORY));
+        covered.clear();
+        then.run();
+        Runnable waiting = awaitingRepair;
+        if (waiting != null && damaged.isEmpty()) {
+            awaitingRepair = null;
+            waiting.run();
+        }
     }
 
     private void overwrite(long position, byte[] records, boolean indexIsUnused) {

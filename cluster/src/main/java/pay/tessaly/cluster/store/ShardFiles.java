@@ -32,7 +32,7 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
         Disk.File file = disk.open(history());
         try {
             file.write(0, Format.HISTORY.header().array(), (int) START);
-            for (long position = START; position < historyEnd; ) {
+            for (long position = outlines().end(); position < historyEnd; ) {
                 byte[] records = source.recordsFrom(position);
                 int length = intactBytes(records, (int) Math.min(records.length, historyEnd - position), position);
                 file.write(position, records, length);
@@ -78,6 +78,10 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
             if (!Format.HISTORY.readHeader(new Decoder(file.read(0, (int) START)), history())) {
                 throw damaged(0);
             }
+            Outlines own = outlines();
+            for (Outlines copies = target.outlines(); copies.end() < own.end(); ) {
+                copies.put(own.fileAt(copies.end()));
+            }
             target.write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));
         } finally {
             file.close();
@@ -98,6 +102,10 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
 
     private CorruptException damaged(long position) {
         return new CorruptException(history() + " is damaged or cut short at byte " + position);
+    }
+
+    private Outlines outlines() {
+        return new Outlines(disk, Storage.folderOf(shard));
     }
 
     private String history() {

@@ -42,6 +42,9 @@ public final class ShardStore {
     private final LogState state;
     private final ShardLog log;
     private final Scrubber scrubber;
+    private final FetchedPages fetched;
+    private final ColdTier cold;
+    private final List<Runnable> awaitingCheckpoint = new ArrayList<>();
 
     /** Until it is loaded. */
     private @Nullable CheckpointFile found;
@@ -73,6 +76,8 @@ public final class ShardStore {
         wantsCheckpoint = recovered.behindDamage();
         log = new ShardLog(shard, wal, loop, state);
         scrubber = new Scrubber(this::file, jobs, storage.damage());
+        fetched = new FetchedPages(shard, loop, storage.segments());
+        cold = new ColdTier(shard, this::file, jobs, scrubber, fetched);
     }
 
     /**
@@ -138,7 +143,7 @@ public final class ShardStore {
                 },
                 image -> {
                     found = null;
-                    history = new History(file(), jobs, start.historyEnd());
+                    history = new History(file(), jobs, start.historyEnd(), fetched);
                     then.accept(image);
                 },
                 damage -> scrubber.awaitRepair(damage, () -> prepare(start, then)));
@@ -153,7 +158,7 @@ public final class ShardStore {
         log.raiseTerm(snapshot.applied().term());
         save(snapshot, () -> file().indexUpTo(snapshot.historyEnd()), () -> {
             wal.note(shard, state.tail());
-            history = new History(file(), jobs, snapshot.historyEnd());
+            history = new History(file(), jobs, snapshot.historyEnd(), fetched);
             then.accept(snapshot.image());
         });
     }
@@ -188,6 +193,16 @@ public final class ShardStore {
         return requireNonNull(history);
     }
 
+    public ColdTier cold() {
+        return cold;
+    }
+
+    /** Runs the task once a checkpoint is saved that has all that is applied now. */
+    public void afterCheckpoint(Runnable task) {
+        wantsCheckpoint = true;
+        awaitingCheckpoint.add(task);
+    }
+
     public Scrubber scrubber() {
         return scrubber;
     }
@@ -215,8 +230,11 @@ public final class ShardStore {
             // First, since a machine that lags appends what it owes before it gives its image.
             Snapshot snapshot = snapshot(machine);
             current.flush();
-            save(snapshot, current.startIndexing(), () -> {});
+            List<Runnable> waiting = List.copyOf(awaitingCheckpoint);
+            awaitingCheckpoint.clear();
+            save(snapshot, current.startIndexing(), () -> waiting.forEach(Runnable::run));
         }
+        fetched.tick();
         if (mayMerge && !merging) {
             mergeIndex();
         }
@@ -298,11 +316,24 @@ public final class ShardStore {
             then.accept(from == end || (history != null && from > end) ? new byte[0] : null);
             return;
         }
+        if (from < cold.end()) {
+            cold.readRecords(from, Math.min(end, from + maxBytes), then);
+            return;
+        }
         jobs.attempt(
                 () -> file().recordsIfAny(from, end, maxBytes), found -> then.accept(found.orElse(null)), damage -> {
                     scrubber.report(damage);
                     then.accept(null);
                 });
+    }
+
+    /** See {@link ColdTier#readOutline}. It too answers before this replica is loaded. */
+    public void readOutline(long position, long to, Consumer<byte @Nullable []> then) {
+        if (stored == null || position < HistoryFile.START || to > (history == null ? checkpointedEnd : startCopy())) {
+            then.accept(null);
+        } else {
+            cold.readOutline(position, to, then);
+        }
     }
 
     /** Up to so many pieces in a row from the start of a record. It leaves out the history's end, and gives none on damage. */
@@ -312,7 +343,7 @@ public final class ShardStore {
                 () -> {
                     List<byte[]> pieces = new ArrayList<>();
                     for (long at = from;
-                            pieces.size() < count && at + pieceBytes < end;
+                            pieces.size() < count && at >= cold.end() && at + pieceBytes < end;
                             at += pieces.getLast().length) {
                         pieces.add(file().records(at, end, pieceBytes));
                     }
@@ -331,6 +362,10 @@ public final class ShardStore {
      * @param then given null on damage, which is then repaired
      */
     public void readRecords(long from, long reach, Consumer<byte @Nullable []> then) {
+        if (from < Math.min(reach, cold.end())) {
+            cold.readRecords(from, reach, then);
+            return;
+        }
         long end = startCopy();
         jobs.attempt(() -> file().recordsReaching(from, reach, end), then, damage -> {
             scrubber.report(damage);

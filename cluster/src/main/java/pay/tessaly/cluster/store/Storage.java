@@ -32,6 +32,7 @@ public final class Storage {
     private final int keyHashBits;
     private final String node;
     private final View view;
+    private final StoredSegments stored;
     private final long foundClusterId;
     private final Wal wal;
     private final DamageCounts damage = new DamageCounts();
@@ -49,7 +50,8 @@ public final class Storage {
     private volatile boolean summarizing;
 
     /** @throws IllegalArgumentException if the folder holds another cluster's shards. Nothing has been changed then */
-    public Storage(Host host, int segmentBytes, int keyHashBits, String node, View view) {
+    public Storage(Host host, int segmentBytes, int keyHashBits, String node, View view, StoredSegments stored) {
+        this.stored = stored;
         this.keyHashBits = keyHashBits;
         this.host = host;
         this.node = node;
@@ -131,6 +133,7 @@ public final class Storage {
         wal.whenDurable(summary.end(), worker(shard), () -> {
             if (setAside) {
                 setAside(shard, "checkpoint");
+                new Outlines(disk(), folderOf(shard)).delete();
                 setAside(shard, "history");
                 forget(shard);
             } else {
@@ -193,6 +196,10 @@ public final class Storage {
 
     HistoryFile openHistory(int shard, HistoryChecksums checksums) {
         return new HistoryFile(disk(), folderOf(shard), checksums, damage, keyHashBits);
+    }
+
+    StoredSegments segments() {
+        return stored;
     }
 
     Wal wal() {

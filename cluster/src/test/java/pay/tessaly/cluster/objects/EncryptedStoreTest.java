@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.host.StoreException;
@@ -34,6 +35,19 @@ class EncryptedStoreTest {
         new Random(length).nextBytes(content);
         store(KEY).put("a/b", content).join();
         assertThat(store(KEY).get("a/b").join().orElseThrow()).isEqualTo(content);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "65535, 2", "65536, 65536", "70000, 200000", "299999, 1", "299000, 5000", "400000, 10"})
+    void returnsARange(int from, int length) {
+        byte[] content = new byte[300_000];
+        new Random(from).nextBytes(content);
+        store(KEY).put("a", content).join();
+
+        assertThat(store(KEY).get("a", from, length).join().orElseThrow())
+                .isEqualTo(Arrays.copyOfRange(
+                        content, Math.min(from, content.length), Math.min(from + length, content.length)));
+        assertThat(store(KEY).get("b", from, length).join()).isEmpty();
     }
 
     @Test

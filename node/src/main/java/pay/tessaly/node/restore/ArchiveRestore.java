@@ -16,6 +16,7 @@ import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.StandbySetting;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.restore.ArchivedCluster;
 import pay.tessaly.cluster.restore.BlockingStore;
 import pay.tessaly.cluster.restore.Foreground;
@@ -141,7 +142,7 @@ public final class ArchiveRestore {
         }
     }
 
-    private static Copy copyOf(Source source, Replay<OfflineShard> replay, long newClusterId) {
+    private Copy copyOf(Source source, Replay<OfflineShard> replay, long newClusterId) {
         Placement placement = source.placement();
         long endMs = source.endMs();
         Map<Integer, Long> historyEnds = new HashMap<>();
@@ -150,6 +151,9 @@ public final class ArchiveRestore {
                 source.isComplete()
                         ? RecoveryStage.carriedOver(placement, newClusterId)
                         : RestoredSettings.forRecovery(placement, endMs));
+        if (Tiering.isUsed(placement)) {
+            settings.put(Tiering.EARLIER_STORES, new Tiering.Store(placement.clusterId(), url).value());
+        }
         new RestorePoint(placement.clusterId(), endMs, historyEnds).addTo(placement, settings);
         return new Copy(source, settings, historyEnds, endMs);
     }

@@ -211,7 +211,8 @@ public final class ArchiveControl {
                 placement.clusterId(),
                 last == null ? 1 : last.epoch() + 1,
                 waits ? Stage.COPYING : Stage.CATCHING_UP,
-                segmentBytes,
+                // Outlines name the segments that they stand for.
+                last == null ? segmentBytes : last.segmentBytes(),
                 url);
     }
 

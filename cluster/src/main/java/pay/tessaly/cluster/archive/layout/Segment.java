@@ -18,6 +18,16 @@ public record Segment(long from, byte[] records) implements Encodable {
             return names.history(shard) + '/' + Names.digits(from) + '-' + Names.digits(to);
         }
 
+        /** Where in its object a position of the history lies. */
+        public int offsetOf(long position) {
+            return FeatureLevel.V0_5
+                            .writeMark(new Encoder())
+                            .number(from)
+                            .number(to - from)
+                            .size()
+                    + (int) (position - from);
+        }
+
         /** What the names of those from this position on sort after. */
         public static String before(long position) {
             return Names.digits(position);

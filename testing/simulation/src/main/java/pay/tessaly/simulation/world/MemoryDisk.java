@@ -139,6 +139,12 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public byte[] read(String name, long position, int length) {
+        MemoryFile file = files.get(name);
+        return file == null ? new byte[0] : file.read(position, length);
+    }
+
+    @Override
     public void replace(String name, byte[] content) {
         waitForDevice();
         MemoryFile file = new MemoryFile();
@@ -213,6 +219,14 @@ public final class MemoryDisk implements Disk {
         public void truncate(long size) {
             file.truncate(size);
             step();
+        }
+
+        @Override
+        public void punchHole(long position, long length) {
+            int zeros = (int) Math.min(length, size() - position);
+            if (zeros > 0) {
+                write(position, new byte[zeros], zeros);
+            }
         }
 
         @Override

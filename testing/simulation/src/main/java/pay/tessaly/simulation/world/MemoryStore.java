@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -29,6 +30,7 @@ public final class MemoryStore {
     private long mostUs = 5_000;
     private double faultShare;
     private boolean ignoresConditions;
+    private long rangesRead;
 
     public MemoryStore(Timeline time) {
         this.time = time;
@@ -37,6 +39,11 @@ public final class MemoryStore {
     /** As stored, and so encrypted. A test may change them. */
     public NavigableMap<String, byte[]> objects() {
         return objects;
+    }
+
+    /** How many ranges have been asked for, which only readers of evicted history do. */
+    public long rangesRead() {
+        return rangesRead;
     }
 
     /** From now on a call takes about this long, of any order of magnitude between the two. */
@@ -97,6 +104,14 @@ public final class MemoryStore {
             public CompletableFuture<Optional<byte[]>> get(String name) {
                 return call(
                         client, "gets", () -> Optional.ofNullable(unmountedAt.test(client) ? null : objects.get(name)));
+            }
+
+            @Override
+            public CompletableFuture<Optional<byte[]>> get(String name, int from, int length) {
+                rangesRead++;
+                return get(name)
+                        .thenApply(found -> found.map(whole -> Arrays.copyOfRange(
+                                whole, Math.min(from, whole.length), Math.min(from + length, whole.length))));
             }
 
             @Override

@@ -1,0 +1,53 @@
+package pay.tessaly.cluster.io;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** Linux's calls that the JDK lacks. */
+final class Libc {
+    private static final int O_WRONLY_CLOEXEC = 0x80001;
+    private static final int FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 3;
+
+    private Libc() {}
+
+    /** Returns whether it was done. */
+    static boolean punchHole(Path file, long position, long length) {
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor = (int) call(
+                    "open",
+                    FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
+                    arena.allocateFrom(file.toString()),
+                    O_WRONLY_CLOEXEC);
+            if (descriptor < 0) {
+                return false;
+            }
+            int result = (int) call(
+                    "fallocate",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
+                    descriptor,
+                    FALLOC_FL_PUNCH_HOLE_KEEP_SIZE,
+                    position,
+                    length);
+            call("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
+            return result == 0;
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    static Object call(String function, FunctionDescriptor signature, Object... arguments) {
+        Linker linker = Linker.nativeLinker();
+        MethodHandle handle = linker.downcallHandle(linker.defaultLookup().findOrThrow(function), signature);
+        try {
+            return handle.invokeWithArguments(arguments);
+        } catch (Throwable impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package pay.tessaly.cluster.placement;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The settings by which old history leaves the local disks, and is found again. Since V0_5. Their names start with the archive's, so that they are revised with it. */
+public final class Tiering {
+    /** How many bytes at the end of each history stay whole. Once set it is never removed, since some replica may have evicted. */
+    public static final String KEEP_LOCAL = ArchiveSetting.NAME + "-keep-local";
+
+    /** The stores that may have evicted history which the present archive lacks, one a line. */
+    public static final String EARLIER_STORES = ArchiveSetting.NAME + "-earlier-stores";
+
+    public static final long KEEP_ALL = Long.MAX_VALUE;
+
+    /** One cluster's archive in one store. */
+    public record Store(long clusterId, String url) {
+        public String value() {
+            return clusterId + " " + url;
+        }
+    }
+
+    private Tiering() {}
+
+    /** Whether a replica may lack old records. */
+    public static boolean isUsed(Placement placement) {
+        return !placement.settings().getOrDefault(KEEP_LOCAL, "").isEmpty();
+    }
+
+    public static long keepLocalBytes(Placement placement) {
+        return isUsed(placement) ? Long.parseLong(placement.settings().getOrDefault(KEEP_LOCAL, "")) : KEEP_ALL;
+    }
+
+    /** Where evicted history may be. An archive that can be restored has all of it. */
+    public static List<Store> stores(Placement placement) {
+        Set<Store> stores = new LinkedHashSet<>();
+        ArchiveSetting archive = ArchiveSetting.latest(placement);
+        if (archive != null) {
+            stores.add(new Store(archive.clusterId(), archive.url()));
+        }
+        if (archive == null || !archive.stage().protects()) {
+            placement
+                    .settings()
+                    .getOrDefault(EARLIER_STORES, "")
+                    .lines()
+                    .map(line -> line.split(" ", 2))
+                    .forEach(words -> stores.add(new Store(Long.parseLong(words[0]), words[1])));
+        }
+        return List.copyOf(stores);
+    }
+
+    /** The changes that put another archive in the place of the present one. */
+    public static Map<String, String> replacing(Placement placement, ArchiveSetting next) {
+        if (!isUsed(placement)) {
+            return Map.of(ArchiveSetting.NAME, next.value());
+        }
+        return Map.of(
+                ArchiveSetting.NAME,
+                next.value(),
+                EARLIER_STORES,
+                stores(placement).stream().map(Store::value).collect(Collectors.joining("\n")));
+    }
+}

@@ -1,0 +1,155 @@
+package pay.tessaly.cluster.store;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import pay.tessaly.base.Evicted;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.host.StoreException;
+
+/** Fetches one replica's evicted records, and keeps them for the short time in which their readers come back. It is used on the replica's loop. */
+final class FetchedPages implements EvictedRecords.Pages {
+    private static final int MAX_KEPT_PAGES = 256;
+    private static final int MAX_FETCHES = 128;
+    private static final int MAX_WAITING_REQUESTS = 10_000;
+    private static final long KEEP_UNUSED_MS = 10_000;
+
+    /** A caller then hears that the store is at fault, before its own patience ends. */
+    private static final long PATIENCE_MS = 1500;
+
+    /** A large fetch is given as much longer as it takes at 1 MB a second. */
+    private static final int BYTES_PER_MS = 1000;
+
+    private final class Fetch implements Evicted.Fetch {
+        final List<Runnable> onArrival = new ArrayList<>();
+        final List<Consumer<String>> onFailure = new ArrayList<>();
+
+        @Override
+        public void await(Runnable arrived, Consumer<String> failed) {
+            if (waitingRequests >= MAX_WAITING_REQUESTS) {
+                refuse(failed);
+                return;
+            }
+            waitingRequests++;
+            onArrival.add(arrived);
+            onFailure.add(failed);
+        }
+    }
+
+    private final int shard;
+    private final Loop loop;
+    private final StoredSegments segments;
+
+    /** By where each page starts, the least lately used first. */
+    private final Long2ObjectLinkedOpenHashMap<byte[]> kept = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** By where the first page of each starts. */
+    private final Map<Long, Fetch> fetches = new HashMap<>();
+
+    private int waitingRequests;
+    private long usedMs;
+
+    FetchedPages(int shard, Loop loop, StoredSegments segments) {
+        this.shard = shard;
+        this.loop = loop;
+        this.segments = segments;
+    }
+
+    @Override
+    public byte[] recordsOf(Outline outline, Outline.Page page, int aheadBytes) {
+        usedMs = loop.nowMs();
+        byte[] records = kept.getAndMoveToLast(page.from());
+        if (records != null) {
+            return records;
+        }
+        Evicted.Fetch fetch = fetches.get(page.from());
+        if (fetch == null) {
+            fetch = fetches.size() < MAX_FETCHES
+                    ? start(outline, outline.pagesFrom(page.from(), aheadBytes))
+                    : (_, failed) -> refuse(failed);
+        }
+        throw new Evicted(page.from(), fetch);
+    }
+
+    private void refuse(Consumer<String> onFailure) {
+        loop.execute(() -> onFailure.accept("too many requests are waiting for it"));
+    }
+
+    private Fetch start(Outline outline, List<Outline.Page> pages) {
+        long from = pages.getFirst().from();
+        Fetch fetch = new Fetch();
+        fetches.put(from, fetch);
+        Runnable end = () -> {
+            fetches.remove(from);
+            waitingRequests -= fetch.onArrival.size();
+        };
+        read(
+                outline,
+                pages,
+                records -> {
+                    end.run();
+                    pages.forEach(page -> kept.putAndMoveToLast(
+                            page.from(),
+                            Arrays.copyOfRange(records, (int) (page.from() - from), (int) (page.to() - from))));
+                    while (kept.size() > MAX_KEPT_PAGES) {
+                        kept.removeFirst();
+                    }
+                    fetch.onArrival.forEach(Runnable::run);
+                },
+                why -> {
+                    end.run();
+                    fetch.onFailure.forEach(failed -> failed.accept(why));
+                });
+        return fetch;
+    }
+
+    /** The records that some pages in a row stand for. They are checked, and not kept. */
+    void read(Outline outline, List<Outline.Page> pages, Consumer<byte[]> then, Consumer<String> onFailure) {
+        long from = pages.getFirst().from();
+        read(
+                new StoredSegments.Part(
+                        shard,
+                        outline.from(),
+                        outline.to(),
+                        from,
+                        pages.getLast().to()),
+                records -> {
+                    if (pages.stream().allMatch(page -> page.standsFor(records, (int) (page.from() - from)))) {
+                        then.accept(records);
+                    } else {
+                        onFailure.accept("it has other records than shard " + shard + " had at byte " + from);
+                    }
+                },
+                onFailure);
+    }
+
+    void read(StoredSegments.Part part, Consumer<byte[]> then, Consumer<String> onFailure) {
+        // The timer mustn't keep the records in memory.
+        ArrayDeque<CompletableFuture<byte[]>> unanswered = new ArrayDeque<>(List.of(segments.read(part)));
+        ObjectStore.then(
+                unanswered.element(),
+                loop,
+                records -> {
+                    unanswered.clear();
+                    then.accept(records);
+                },
+                failure -> onFailure.accept(String.valueOf(failure.getMessage())));
+        loop.schedule(
+                PATIENCE_MS + (part.to() - part.from()) / BYTES_PER_MS,
+                () -> unanswered.forEach(call -> call.completeExceptionally(
+                        new StoreException(StoreException.Kind.UNAVAILABLE, "it is slow, or doesn't answer"))));
+    }
+
+    void tick() {
+        if (!kept.isEmpty() && loop.nowMs() - usedMs > KEEP_UNUSED_MS) {
+            kept.clear();
+        }
+    }
+}
