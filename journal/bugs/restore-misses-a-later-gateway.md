@@ -2,12 +2,24 @@
 
 **Found by** a model's reading of the design, and then shown in the simulation.
 
-**How it shows.** A gateway is added after the last backup, and takes an order. The cluster is restored, and resumed without that gateway. The order's repeat gets 422 for the unknown name.
-If its client sends it again without that name, it is captured a second time at another gateway. A payout that the lost gateway paid needs no such change to be paid again.
+**How it showed.** A gateway was added after the last backup, and took an order. The cluster was restored, and resumed without that gateway. The order's repeat got 422 for the unknown name.
+When its client sent it again without that name, it was captured a second time at another gateway. A payout that the lost gateway had paid needed no such change to be paid again.
 
-**Cause.** A restore searches every gateway that it knows, and the list is in the backup.
+**Cause.** A restore searches every gateway that it knows, and the list is in the backup. Neither the backup nor a known gateway has a trace of the lost one.
 
-**It is open.** Neither the backup nor any known gateway has a trace of the lost one, so the restored cluster sees just what it would if none had been added. Only a record outside the backup can tell them apart.
-The archive is one, and a take-over has the whole list. After a backup's restore the operator must [add the gateway again](../../docs/gateways.md#restores) before the promotion. Making `promote` ask for the list would catch an operator who forgets, and isn't built.
+**Fix.** The operator supplies the fact, with `recover --gateways`. Until then no search counts as proof, so nothing gets `never_made` and the cluster can't resume. `LaterGateways` decides when to ask:
 
-**Test.** `LaterGatewayTest` is expected to fail.
+1. The backup of a cluster that has asked to add a gateway always asks.
+2. The first gateway gets 409 `backup_needed` until the latest backup is such a one. So the latest backup never overlooks a gateway.
+3. An older backup asks once a resent request names an unknown gateway. Money reaches an added gateway only through a request that names it, so a complete resending always brings the name.
+   An older backup that is resumed before anything is resent is a case of [resuming too early](../../docs/backup.md#resuming-too-early). So is a trailing archive that ends just before the first gateway was added.
+
+| Also considered | Why not |
+| --- | --- |
+| Ask at every restore | It breaks the restore scripts of every cluster that has only `--gateway` |
+| Leave a mark at the older gateways, such as a void under a reserved reference | It needs a live authorization there, real adapters may refuse it, and the old gateway may be down just when a new one is wanted |
+| A new backup for each added gateway | It costs more, and protects only the latest backup |
+
+**A closed account** blocked a restore for the opposite reason: it could never be searched, and silence doesn't tell a closed account from an outage. The operator now says so with the state `closed`, which is refused while the account answers.
+
+**Test.** `LaterGatewayTest`.

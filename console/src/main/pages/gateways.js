@@ -6,7 +6,7 @@ import { h } from "../dom.js";
 import { badge, button, code, heading, name, table } from "../parts.js";
 
 /**
- * @typedef {"active" | "draining" | "retired"} State
+ * @typedef {"active" | "draining" | "retired" | "closed"} State
  * @typedef {{name: string, state: State, url: string, takes_plain_orders: boolean, needs_webhook_secret: boolean, healthy: boolean, problem?: string}} Gateway
  */
 
@@ -21,7 +21,12 @@ const STATES = {
   retired: {
     verb: "Retire",
     lead: "It gets no refunds or payouts either. This is refused while it has open work.",
-    next: ["draining"],
+    next: ["draining", "closed"],
+  },
+  closed: {
+    verb: "Close",
+    lead: "Its account is gone, so a restore won't wait to search it. This is refused while it answers.",
+    next: ["retired"],
   },
 };
 
@@ -64,7 +69,8 @@ function move(gateway, state) {
 
 /** @param {Gateway} gateway */
 const health = (gateway) => [
-  gateway.state !== "retired" && (gateway.healthy ? badge("healthy", "good") : badge("unhealthy", "bad")),
+  !["retired", "closed"].includes(gateway.state) &&
+    (gateway.healthy ? badge("healthy", "good") : badge("unhealthy", "bad")),
   gateway.problem && h("div.quiet", {}, gateway.problem),
   gateway.needs_webhook_secret && h("div.quiet", {}, "Its callbacks are refused until it is given a webhook secret."),
 ];

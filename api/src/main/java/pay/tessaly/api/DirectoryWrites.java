@@ -26,9 +26,9 @@ import pay.tessaly.money.saga.Act;
  * One request's changes to the directory. Each has an id that is the same for every copy of the request, so a copy that
  * arrives late can't undo a later change. Each goes on once this node has it.
  *
- * @param subject for the audit log, if the path doesn't name what is changed
+ * @param subject for the audit log, if the path doesn't name what is changed. Null keeps the change out of that log
  */
-public record DirectoryWrites(Exchange exchange, String subject) {
+public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
     private static final String REQUEST_ID = "tpay-request-id";
     private static final long POLL_MS = 5;
     private static final int MAX_POLLS = 200;
@@ -43,6 +43,11 @@ public record DirectoryWrites(Exchange exchange, String subject) {
 
     public DirectoryWrites(Exchange exchange) {
         this(exchange, "");
+    }
+
+    /** For a note of the cluster's own, which isn't what the request asked for. */
+    public static DirectoryWrites unaudited(Exchange exchange) {
+        return new DirectoryWrites(exchange, null);
     }
 
     /** Changes one of {@link Placement#settings}. An empty value removes it. */
@@ -94,7 +99,9 @@ public record DirectoryWrites(Exchange exchange, String subject) {
     private @Nullable Act act() {
         Target target = exchange.target();
         String thing = AUDITED.get(target.segment(2));
-        if (thing == null || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
+        if (subject == null
+                || thing == null
+                || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
             return null;
         }
         String done = switch (exchange.request().method()) {

@@ -7,6 +7,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.journal.Account;
@@ -52,6 +53,10 @@ public final class GatewayJson {
 
     private static GatewayEntry named(Exchange exchange, Fields fields) {
         GatewayEntry entry = GatewayRoster.of(exchange.placement()).named(fields.text(GATEWAY));
+        if (entry == null && LaterGateways.suspect(exchange.reactor(), exchange.placement())) {
+            throw Problem.unavailable("the cluster was restored, and may have lost the gateway in "
+                    + fields.nameOf(GATEWAY) + "; it waits for `tpay recover --gateways`");
+        }
         if (entry == null) {
             throw fields.invalid(GATEWAY, "is not the name of one of the cluster's gateways");
         }

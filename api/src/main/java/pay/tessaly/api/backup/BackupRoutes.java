@@ -3,9 +3,12 @@ package pay.tessaly.api.backup;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
@@ -16,8 +19,10 @@ import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.backup.BarrierQuery;
 import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.backup.Manifest;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.metrics.LastBackup;
 import pay.tessaly.engine.query.Instruction;
+import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.shard.ShardKinds;
 
 /** The calls that {@code tpay backup} makes. Each answers with binary {@code data}, in base64. */
@@ -80,10 +85,16 @@ public final class BackupRoutes {
 
     /** Only the command knows that a backup was written to its end. */
     private static void noteLast(Exchange exchange) {
-        exchange.configure(
-                LastBackup.SETTING,
-                Long.toString(number(exchange, "taken_at_ms")),
-                () -> answer(exchange, new byte[0]));
+        Map<String, String> changes =
+                new TreeMap<>(Map.of(LastBackup.SETTING, Long.toString(number(exchange, "taken_at_ms"))));
+        GatewayRoster roster = GatewayRoster.of(exchange.placement());
+        if (exchange.target().whole("expects_gateways", 0, 1, 0) == 1) {
+            changes.putAll(LaterGateways.FROM_NOW_ON);
+        } else if (roster.count() > roster.founded()) {
+            throw new Problem(
+                    409, "backup_needed", "a gateway was added while this backup was being taken; take another");
+        }
+        new DirectoryWrites(exchange).revise(LastBackup.SETTING, _ -> changes, () -> answer(exchange, new byte[0]));
     }
 
     private static void image(Exchange exchange) {

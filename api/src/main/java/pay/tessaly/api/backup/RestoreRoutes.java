@@ -2,19 +2,24 @@ package pay.tessaly.api.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.StandbySetting;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
 import pay.tessaly.engine.shard.Ids;
@@ -33,6 +38,7 @@ public final class RestoreRoutes {
         return List.of(
                 new Route("GET", "/v1/restore", Route.Access.READ, RestoreRoutes::show),
                 new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, exchange -> promote(exchange, standby)),
+                new Route("POST", "/v1/restore/gateways", Route.Access.ADMIN, RestoreRoutes::confirmGateways),
                 new Route("POST", "/v1/restore/book", Route.Access.ADMIN, RestoreRoutes::book),
                 new Route("POST", "/v1/restore/fail", Route.Access.ADMIN, RestoreRoutes::fail),
                 new Route("POST", "/v1/restore/resume", Route.Access.ADMIN, RestoreRoutes::resume),
@@ -49,6 +55,7 @@ public final class RestoreRoutes {
                 progress -> exchange.json(200, json -> {
                     writeStage(exchange, json)
                             .writeStringProperty("backup_taken_at", Json.time(backupAtMs))
+                            .writeBooleanProperty("needs_gateways", LaterGateways.areInDoubt(exchange.placement()))
                             .writeBooleanProperty("caught_up", progress.isCaughtUp())
                             .writeBooleanProperty("can_resume", progress.isComplete())
                             .writeBooleanProperty("can_fail", progress.isOutwaited())
@@ -80,6 +87,40 @@ public final class RestoreRoutes {
         } else {
             lift(exchange, Intake.CHECKOUTS, show);
         }
+    }
+
+    /** By this call an operator says which gateways the lost cluster had. */
+    private static void confirmGateways(Exchange exchange) {
+        if (stage(exchange) == RecoveryStage.LIVE) {
+            requireRestored(exchange);
+        }
+        Fields body = exchange.body(Set.of("names"));
+        GatewayRoster roster = GatewayRoster.of(exchange.placement());
+        List<GatewayEntry> unnamed = new ArrayList<>(roster.all());
+        for (String name : body.texts("names")) {
+            if (!Ids.isValid(name)) {
+                throw body.invalid("names", "must each be the name of a gateway");
+            }
+            GatewayEntry known = roster.named(name);
+            if (known == null) {
+                throw new Problem(
+                        409,
+                        "gateway_missing",
+                        "the restored cluster lacks the gateway " + name + "; add it again with `tpay gateways set`");
+            }
+            unnamed.remove(known);
+        }
+        if (!unnamed.isEmpty()) {
+            throw body.invalid(
+                    "names",
+                    "must list every gateway, retired ones too, and lacks "
+                            + unnamed.getFirst().name());
+        }
+        new DirectoryWrites(exchange)
+                .revise(
+                        GatewayEntry.PREFIX,
+                        _ -> LaterGateways.NAMED,
+                        () -> exchange.onceSpread(() -> exchange.json(200, json -> writeStage(exchange, json))));
     }
 
     private static void book(Exchange exchange) {
@@ -137,6 +178,12 @@ public final class RestoreRoutes {
         if (stage(exchange) != RecoveryStage.REPLAYING) {
             LostPayments.book(exchange, lost -> RestoreHolds.place(exchange, lost, () -> showBooked(exchange, lost)));
             return;
+        }
+        if (LaterGateways.areInDoubt(exchange.placement())) {
+            throw new Problem(
+                    409,
+                    "gateways_unnamed",
+                    "a gateway may have been added after the backup; name them all with `tpay recover --gateways`");
         }
         requireComplete(exchange, progress -> {
             LostPayments.book(exchange, lost -> {

@@ -10,6 +10,8 @@ import pay.tessaly.backoffice.events.WebhookSuspension;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.backup.Manifest;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.metrics.LastBackup;
+import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.Intake;
 
@@ -22,6 +24,7 @@ public final class RestoredSettings {
     public static Map<String, String> of(Manifest backup) {
         Placement old = backup.placement();
         Map<String, String> settings = forRecovery(old, backup.takenAtMs());
+        settings.put(LastBackup.SETTING, Long.toString(backup.takenAtMs()));
         Map<Integer, Long> ends = new HashMap<>();
         backup.parts().forEach(part -> ends.put(part.shard(), part.taken().historyEnd()));
         new RestorePoint(old.clusterId(), backup.takenAtMs(), ends).addTo(old, settings);
@@ -36,6 +39,7 @@ public final class RestoredSettings {
                 .filter(gateway -> !gateway.sealedSecret().isEmpty())
                 .forEach(gateway -> settings.putAll(gateway.distrusted().asSetting()));
         settings.putAll(WebhookSuspension.ofAll(old));
+        settings.putAll(LaterGateways.afterRestoreOf(old));
         // A cluster that hadn't resumed may know no more than its own backup did.
         long knownUpToMs = RecoveryStage.of(old).hasResumed() ? copiedAtMs : RecoveryStage.backupAtMs(old);
         settings.put(RecoveryStage.SETTING, Long.toString(knownUpToMs));

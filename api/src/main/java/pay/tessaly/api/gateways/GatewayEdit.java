@@ -166,7 +166,8 @@ final class GatewayEdit {
         return Stream.of(GatewayEntry.State.values())
                 .filter(state -> Json.name(state).equals(given))
                 .findFirst()
-                .orElseThrow(() -> body.invalid("state", "must be active, draining or retired"));
+                .orElseThrow(() -> body.invalid(
+                        "state", "must be active, draining or retired, or closed once its account is gone"));
     }
 
     private GatewayProfile profile() {

@@ -2,6 +2,7 @@ package pay.tessaly.api.gateways;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +21,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.TermsInForce;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import tools.jackson.core.JsonGenerator;
 
@@ -47,7 +49,9 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
         GatewayEntry before = edit.subjectIn(roster);
         GatewayEntry after = edit.appliedTo(roster);
         new SwapGuard(exchange, links).check(before, after, () -> {
-            if (before != null && after.isRetired() && !before.isRetired()) {
+            if (before == null && !LaterGateways.mayBeAdded(exchange.placement())) {
+                askForBackup(exchange);
+            } else if (before != null && after.isRetired() && !before.isRetired()) {
                 OpenWork.find(
                         exchange,
                         before.place(),
@@ -61,6 +65,20 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
         });
     }
 
+    private static void askForBackup(Exchange exchange) {
+        DirectoryWrites.unaudited(exchange)
+                .revise(
+                        "",
+                        now -> LaterGateways.areExpected(now) ? Map.of() : LaterGateways.ONCE_BACKED_UP,
+                        () -> exchange.onceSpread(() -> {
+                            throw new Problem(
+                                    409,
+                                    "backup_needed",
+                                    "a restore of the last backup would overlook this gateway, and could charge its orders again;"
+                                            + " run `tpay backup` now, and then add the gateway. Later gateways need no such step");
+                        }));
+    }
+
     /** @param checked the entry that the accounts were compared with */
     private void save(Exchange exchange, GatewayEdit edit, @Nullable GatewayEntry checked, Runnable then) {
         Function<Placement, Map<String, String>> changes = placement -> {
@@ -70,7 +88,11 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
             if (now != null && !links.leadAlike(now, next) && (checked == null || !now.isReachedLike(checked))) {
                 throw Problem.unavailable("the gateway has changed meanwhile; send the request again");
             }
-            return next.asSetting();
+            Map<String, String> settings = new TreeMap<>(next.asSetting());
+            if (now == null) {
+                settings.putAll(LaterGateways.FROM_NOW_ON);
+            }
+            return settings;
         };
         new DirectoryWrites(exchange).revise(GatewayEntry.PREFIX, changes, () -> {
             GatewayEntry saved = find(exchange);

@@ -18,6 +18,22 @@ import pay.tessaly.money.saga.Saga;
 record SwapGuard(Exchange exchange, GatewayLinks links) {
     /** @param before null for a new gateway */
     void check(@Nullable GatewayEntry before, GatewayEntry after, Runnable then) {
+        if (after.state() == GatewayEntry.State.CLOSED && (before == null || before.state() != after.state())) {
+            read(after, reading -> {
+                if (reading.account() != null) {
+                    throw new Problem(
+                            409,
+                            "account_open",
+                            "this gateway's account still answers, so a restore must search it; retire it instead");
+                }
+                checkAccount(before, after, then);
+            });
+        } else {
+            checkAccount(before, after, then);
+        }
+    }
+
+    private void checkAccount(@Nullable GatewayEntry before, GatewayEntry after, Runnable then) {
         if (before != null && links.leadAlike(before, after)) {
             then.run();
             return;

@@ -5,6 +5,7 @@ calls:
     description: >-
       A field that is left out stays as it is. It answers 409 with gateway_in_use if the gateway has open work and is to be retired,
       with other_account if the url and key lead to another account, and with same_account if that account has another name.
+      It answers account_open if a gateway that still answers is to be closed, and backup_needed if the first gateway to be added must wait for a new backup.
     body: GatewayRequest
     answers: {200: Gateway}
   GET /v1/gateways/{name}:
@@ -19,8 +20,8 @@ calls:
 schemas:
   GatewayState:
     type: string
-    enum: [active, draining, retired]
-    description: A draining gateway gets no new order. A retired one gets no refund or payout either.
+    enum: [active, draining, retired, closed]
+    description: A draining gateway gets no new order. A retired one gets no refund or payout either. A closed one is retired, and a restore does not search it.
   GatewayProfile:
     type: object
     required: [held_up_ms, search_lag_ms, lists_captures, promises_bounds]

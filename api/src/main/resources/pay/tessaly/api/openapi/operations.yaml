@@ -142,6 +142,7 @@ calls:
     description: For `tpay backup`.
     parameters:
       - {name: taken_at_ms, in: query, required: true, description: From the manifest., schema: {$ref: Count}}
+      - {name: expects_gateways, in: query, description: It is 1 if a restore of this backup asks for the gateways' names., schema: {type: integer, minimum: 0, maximum: 1}}
     answers: {200: BackupData}
   GET /v1/backup/{shard}/image:
     operationId: readBackupImage
@@ -176,6 +177,12 @@ calls:
       A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted.
     body: Promotion
     bodiless: true
+    answers: {200: Promoted}
+  POST /v1/restore/gateways:
+    operationId: nameGateways
+    summary: Say which gateways the lost cluster had
+    description: It gets 409 `gateway_missing` until each of them has been added again.
+    body: GatewayNames
     answers: {200: Promoted}
   POST /v1/restore/book:
     operationId: bookLostPayments
@@ -435,6 +442,7 @@ schemas:
     required: [stage, backup_taken_at, caught_up, can_resume, can_fail, looking_up_count, open_payout_breaks, unsent_count, unsent]
     properties:
       backup_taken_at: {$ref: Time}
+      needs_gateways: {type: boolean, description: 'A gateway may have been added after the backup, so the recovery waits for their names.'}
       caught_up: {type: boolean}
       open_payout_breaks: {$ref: Count}
       stage: {$ref: RecoveryStage}
@@ -480,6 +488,11 @@ schemas:
     properties:
       failed: {type: integer, minimum: 0, description: How many of the listed ids have failed.}
       waiting: {type: integer, minimum: 0, description: How many are still open.}
+  GatewayNames:
+    type: object
+    required: [names]
+    properties:
+      names: {type: array, items: {$ref: Id}}
   Resumption:
     type: object
     properties:

@@ -24,6 +24,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.engine.backup.Manifest;
+import pay.tessaly.engine.recovery.LaterGateways;
 
 /** Copies a running cluster into a folder. The folder is a backup only once it has its manifest, which comes last. */
 public final class Backup {
@@ -98,7 +99,8 @@ public final class Backup {
     /** The backup is good whatever comes of this. At worst, the alert about an old one fires. */
     private void report(Manifest manifest) {
         try {
-            retry(_ -> fetch("PUT", "/v1/backup/last?taken_at_ms=" + manifest.takenAtMs()));
+            String expects = LaterGateways.areExpected(manifest.placement()) ? "&expects_gateways=1" : "";
+            retry(_ -> fetch("PUT", "/v1/backup/last?taken_at_ms=" + manifest.takenAtMs() + expects));
         } catch (CommandFailure e) {
             System.err.println("The backup is complete, but the cluster couldn't be told so: " + e.getMessage());
         }

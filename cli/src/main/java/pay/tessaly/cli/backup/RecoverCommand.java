@@ -32,6 +32,13 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     private static final int IDS_A_CALL = 200;
 
     @Option(
+            names = "--gateways",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Every gateway that the lost cluster had, retired ones too. Needed if it may have added any.")
+    private List<String> gateways = new ArrayList<>();
+
+    @Option(
             names = "--fail",
             arity = "1..*",
             paramLabel = "ID",
@@ -67,6 +74,9 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
         if (remote().get(RESTORE).path("stage").asString().equals("standby")) {
             throw new CommandFailure("stop the original for good, and run `tpay promote` first");
+        }
+        if (!gateways.isEmpty()) {
+            remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
         }
         // A wrong id ends the command before any wait.
         fail();
@@ -167,12 +177,22 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     }
 
     private void await(String field, String why) throws InterruptedException {
-        for (int polls = 0; !remote().get(RESTORE).path(field).asBoolean(); polls++) {
+        for (int polls = 0; !progress().path(field).asBoolean(); polls++) {
             if (polls % POLLS_PER_NOTICE == 0) {
                 System.err.println("Waiting: " + why);
             }
             Thread.sleep(POLL);
         }
+    }
+
+    private JsonNode progress() throws InterruptedException {
+        JsonNode progress = remote().get(RESTORE);
+        if (progress.path("needs_gateways").asBoolean()) {
+            throw new CommandFailure(
+                    "a gateway may have been added after the backup, and its payments would be made again."
+                            + " Add any that `tpay gateways list` lacks, and then name them all: `tpay recover --gateways NAME,NAME`");
+        }
+        return progress;
     }
 
     private static String describeResumed(JsonNode paused) {

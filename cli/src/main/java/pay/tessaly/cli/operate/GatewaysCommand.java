@@ -88,6 +88,11 @@ public final class GatewaysCommand extends RemoteCommand {
         put(name, fields("state", "retired"));
     }
 
+    @Command(description = "Record that a retired gateway's account is gone, so that a restore doesn't wait for it.")
+    void close(@Parameters(paramLabel = "NAME", description = NAME) String name) throws InterruptedException {
+        put(name, fields("state", "closed"));
+    }
+
     @Command(description = "List the gateways, with their health as one node sees it.")
     void list() throws InterruptedException {
         output.list(

@@ -71,8 +71,9 @@ public record EveryGateway(Gateways gateways, boolean asksRetired) {
     /** @param then gets the answers in the order of their places */
     private void askEach(BiConsumer<Integer, Consumer<Answer>> ask, Consumer<List<Answer>> then) {
         List<GatewayEntry> all = gateways.roster().all();
-        List<GatewayEntry> inUse =
-                all.stream().filter(entry -> asksRetired || !entry.isRetired()).toList();
+        List<GatewayEntry> inUse = all.stream()
+                .filter(entry -> asksRetired ? entry.state() != GatewayEntry.State.CLOSED : !entry.isRetired())
+                .toList();
         List<GatewayEntry> asked = inUse.isEmpty() ? all : inUse;
         Map<Integer, Answer> answers = new TreeMap<>();
         asked.stream()

@@ -37,7 +37,9 @@ public record GatewayEntry(
         /** It gets no new order. */
         DRAINING,
         /** It gets no refund or payout either. */
-        RETIRED
+        RETIRED,
+        /** It is retired, and its account is gone. So a restore doesn't wait to search it. */
+        CLOSED
     }
 
     /** One of {@code --gateway} that nobody has said anything else of. */
@@ -58,7 +60,7 @@ public record GatewayEntry(
     }
 
     public boolean isRetired() {
-        return state == State.RETIRED;
+        return state == State.RETIRED || state == State.CLOSED;
     }
 
     public GatewayEntry in(State other) {

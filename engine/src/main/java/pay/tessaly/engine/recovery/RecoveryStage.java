@@ -45,7 +45,7 @@ public enum RecoveryStage {
 
     /** Whether a search that starts now shows all that the lost cluster asked for. */
     public static boolean isOutwaited(Placement placement) {
-        return of(placement).hasResumed() || hasOutwaited(placement);
+        return of(placement).hasResumed() || (hasOutwaited(placement) && !LaterGateways.areInDoubt(placement));
     }
 
     /** It stays true after the last stage, and is never true of a cluster that wasn't restored. */

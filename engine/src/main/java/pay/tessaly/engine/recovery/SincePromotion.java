@@ -43,7 +43,7 @@ final class SincePromotion {
         RecoveryStage stage = RecoveryStage.of(placement);
         long nowMs = reactor.loop().nowMs();
         long extraMs = gateways.weakestProfile().extraWaitMs();
-        if (RecoveryStage.isOutwaited(placement)) {
+        if (hasWaited(placement)) {
             promotedMs = Math.min(promotedMs, nowMs - extraMs - PROOF_AFTER_MS);
         } else if (stage == RecoveryStage.REPLAYING) {
             promotedMs = Math.min(promotedMs, nowMs);
@@ -51,9 +51,14 @@ final class SincePromotion {
         return promotedMs != NEVER;
     }
 
+    private static boolean hasWaited(Placement placement) {
+        return RecoveryStage.of(placement).hasResumed() || RecoveryStage.hasOutwaited(placement);
+    }
+
     /** Whether a search that starts now shows all that the lost cluster asked for. */
     boolean isOutwaited() {
-        return ms() >= PROOF_AFTER_MS;
+        return ms() >= PROOF_AFTER_MS
+                && !LaterGateways.areInDoubt(reactor.view().placement());
     }
 
     void tick() {
@@ -66,7 +71,7 @@ final class SincePromotion {
     /** It outlasts the term as leader, since a successor counts from its own start. */
     private void tellOnceOutwaited() {
         Placement placement = reactor.view().placement();
-        if (RecoveryStage.isOutwaited(placement)) {
+        if (hasWaited(placement)) {
             return;
         }
         long leftMs = PROOF_AFTER_MS - ms();

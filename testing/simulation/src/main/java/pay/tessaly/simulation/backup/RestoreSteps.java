@@ -45,6 +45,20 @@ record RestoreSteps(World world) {
         require("promote", "");
     }
 
+    void nameGateways(String... names) {
+        require("gateways", "{\"names\": [\"" + String.join("\", \"", names) + "\"]}");
+    }
+
+    /** For a cluster that has added no gateway since its backup. */
+    void nameKnownGateways() {
+        nameGateways(world.client()
+                .get("/v1/gateways")
+                .path("gateways")
+                .valueStream()
+                .map(each -> each.path("name").asString())
+                .toArray(String[]::new));
+    }
+
     /** Waits until {@code GET /v1/restore} has this flag. */
     void await(String flag) {
         long untilMs = world.time().nowMs() + PATIENCE_MS;

@@ -26,7 +26,9 @@ public final class RestoredFailovers extends RestoreScenario {
         world.machines().forEach(Machine::kill);
         orders.heal();
         orders.sendAllAgain();
-        resume(restoreAndPromote(copy, backup));
+        RestoreSteps steps = restoreAndPromote(copy, backup);
+        steps.nameKnownGateways();
+        resume(steps);
         time().passUntil(() -> orders.unfinished().isEmpty(), 60_000);
         Violation.unless(orders.unfinished().isEmpty(), "after the resume, %s", orders.unfinished());
         orders.inspect();

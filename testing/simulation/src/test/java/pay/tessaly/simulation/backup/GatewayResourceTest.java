@@ -250,6 +250,7 @@ class GatewayResourceTest {
         assertThat(world.client().await("GET", "/v1/gateways/c", "").status()).isEqualTo(404);
 
         assertThat(put("/v1/gateways/c", CardGateway.resourceOf(2)).status()).isEqualTo(200);
+        new RestoreSteps(world).nameGateways("gateway-1", "b", "c");
         new RestoreSteps(world).promote();
         sell("x", methods("c t"));
         time.passMs(120_000);
