@@ -16,12 +16,19 @@ A client that repeats an unanswered request unchanged, as [the manual](../../doc
 **Cause.** A first authorization [doesn't wait for the store](../restoring-the-archive.md), so a take-over can lose its order. The new order has the same key, which the gateway rejects with 422.
 The search then shows a hold of the right amount and currency, and an operation doesn't name its token.
 
-**Fix.** None yet. A search can't tell the two holds apart, so the node needs another fact. None of these was built.
+**Its kind.** The hold could also be taken up from its callback, from the answer to a key's closing, and by an order that was sent again after a backup's restore. All compared only the amount and the currency.
+
+**Fix.** The missing fact is now recorded. An authorization has 16 hex digits of its token's digest in `metadata.terms` (`HoldTerms`), and a hold with other terms is another's wherever it shows.
+Such an order now ends as one with another total does: it is declined after a take-over, and gets 409 after a backup's restore. The protocol already required that metadata be returned.
+
+A key keeps its request, so a checkout that began below `V0_5` sends no terms for as long as it lives. Going by the level at each send would have been less code, but a replay across the upgrade would have been rejected.
+A hold without terms matches any card, as before. So a callback that leaves its metadata out can still lend a hold.
 
 | Option | Price |
 | --- | --- |
-| Put a digest of the token into the authorization's metadata | More bytes and a hash on every checkout, and adapters must return that field |
-| Disown a hold if every copy that the node sent was rejected | A proxy's stray 400 would fail an honest repeat, and a new leader may not know what its predecessor sent |
+| **A digest of the token in the metadata** | 27 bytes in each authorization and its answer, and a hash |
+| Disown a hold if every copy that the node sent was rejected | A proxy's stray 400 would fail an honest repeat, and a new leader may not know what its predecessor sent. It doesn't help a backup's restore |
+| Mark only the orders of a restored cluster | It is free until a restore, but an honest repeat would need a second hold |
 | Make the first authorization wait for the store | A third write of the store on every checkout |
 
-**Test.** `TakeOverTest.anOrderWithAnotherCardDoesNotUseThatHold` is expected to fail. `aLostOrderThatIsRepeatedUsesItsHold` has the honest repeat.
+**Test.** The suite `lost-orders`, with a planted bug for the search and one for the callback. `TakeOverTest` has both repeats, and `UntracedTest.aLostHoldIsTakenUpOnlyByAnOrderWithItsCard` the backup's.

@@ -27,7 +27,7 @@ plant replay-forgotten-key broken-bounds gateway/CallSafety 'case LookingUp _, G
   'nowMs < untilMs' true
 plant never-give-up rejections gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
 plant give-up-unproved rejections gateway/CallSafety 'use.lastSentMs() + profile.inFlightMs() + lagMs()' 'use.lastSentMs()'
-plant adopt-any-amount rejections gateway/HttpAnswers 'if (operation.fingerprint() == fingerprint)' 'if (true)'
+plant adopt-any-amount rejections gateway/HttpAnswers 'Fingerprint.SHARED.of(operation) == fingerprint' true
 plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
 plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
 

@@ -74,7 +74,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                 () -> search(
                         exchange,
                         authorization,
-                        hold -> hold.isFor(order.cardTotal(), order.currency())
+                        hold -> hold.isHoldFor(order)
                                 && order.rankOf(roster.placeOf(hold.gateway(), submit.id()), roster.founded()) >= 0,
                         ifUntraced,
                         _ -> asResent.run()));
@@ -122,7 +122,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                         () -> {
                             if (!bookings.isEmpty()) {
                                 bookParts(exchange, shard, bookings, asNew);
-                            } else if (order.hasFunding()) {
+                            } else if (order.hasFunding() && !hasResumed(exchange)) {
                                 var toSources = new RestorationCommand.RefundAllToSources(all);
                                 writeUnlessItFails(exchange, shard, toSources, then, onceResumed(exchange, asNew));
                             } else {

@@ -38,6 +38,11 @@ enum Fingerprint {
                 kind == OperationRef.Kind.AUTHORIZATION ? "" : call.subject());
     }
 
+    /** Empty terms leave it as releases before 0.5 know it. */
+    static long withHoldTerms(long shared, String terms) {
+        return terms.isEmpty() ? shared : SHARED.mix(shared, terms);
+    }
+
     private long of(String type, String reference, long amount, String currency, String parent) {
         return mix(mix(mix(mix(HashCommon.mix(amount), type), reference), currency), parent);
     }

@@ -13,8 +13,8 @@ import pay.tessaly.money.saga.OperationRef;
 public interface Gateway {
     GatewayProfile profile();
 
-    /** What a callback's operation must have to be this call's. */
-    long fingerprint(GatewayCall call);
+    /** Whether a callback's operation, which has this {@link GatewayOperation#fingerprint}, can be this call's. */
+    boolean makes(GatewayCall call, long fingerprint);
 
     /** Asks for the operation, under a key that depends only on the call's ref. */
     void send(GatewayCall call, Consumer<GatewayResult> then);

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.regex.Pattern;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.JsonValue;
+import pay.tessaly.money.checkout.HoldTerms;
+import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -164,9 +166,23 @@ public record GatewayOperation(
         return OperationRef.Kind.ALL.stream().anyMatch(kind -> typeOf(kind).equals(type));
     }
 
-    /** See {@link Fingerprint#SHARED}. */
+    /** What a callback's node tells the leader: {@link Fingerprint#SHARED}, and a hold's terms. */
     public long fingerprint() {
-        return Fingerprint.SHARED.of(this);
+        return Fingerprint.withHoldTerms(Fingerprint.SHARED.of(this), holdTerms());
+    }
+
+    private String holdTerms() {
+        return type.equals(typeOf(OperationRef.Kind.AUTHORIZATION)) ? reason : "";
+    }
+
+    /** Whether it is a hold on another card than these terms stand for. */
+    boolean isOnAnotherCard(String askedTerms) {
+        return !HoldTerms.agree(holdTerms(), askedTerms);
+    }
+
+    /** For an authorization that a search of {@link EveryGateway} has found. */
+    public boolean isHoldFor(Order order) {
+        return isFor(order.cardTotal(), order.currency()) && !isOnAnotherCard(HoldTerms.of(order, gateway));
     }
 
     public boolean isFor(long askedAmount, String askedCurrency) {

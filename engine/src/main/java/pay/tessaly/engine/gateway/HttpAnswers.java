@@ -41,14 +41,14 @@ final class HttpAnswers {
      * What a list of operations shows of one call. Its attempts may share their reference, so there can be several: then
      * a success counts before a pending one and that before a decline, and a later key's before an earlier one's.
      */
-    static GatewayResult pick(List<GatewayOperation> found, String reference, long fingerprint) {
+    static GatewayResult pick(List<GatewayOperation> found, String reference, long fingerprint, String terms) {
         GatewayResult best = GatewayResult.Nothing.NOT_FOUND;
         for (GatewayOperation operation : found) {
             if (!operation.reference().equals(reference)) {
                 return GatewayResult.Nothing.MISMATCH;
             }
             GatewayResult next;
-            if (operation.fingerprint() == fingerprint) {
+            if (Fingerprint.SHARED.of(operation) == fingerprint && !operation.isOnAnotherCard(terms)) {
                 next = operation.gatewayResult();
             } else if (!operation.wasAskedFor() && !operation.parent().isEmpty()) {
                 // It carries its parent's reference. Reading the parent shows whether that is the call's.

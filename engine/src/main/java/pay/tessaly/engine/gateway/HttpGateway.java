@@ -87,7 +87,12 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public long fingerprint(GatewayCall call) {
+    public boolean makes(GatewayCall call, long fingerprint) {
+        long withoutTerms = fingerprint(call);
+        return fingerprint == withoutTerms || fingerprint == Fingerprint.withHoldTerms(withoutTerms, call.reason());
+    }
+
+    private long fingerprint(GatewayCall call) {
         return Fingerprint.SHARED.of(call, references.reference(call.ref()));
     }
 
@@ -129,12 +134,14 @@ public final class HttpGateway implements Gateway {
         }
         Json.optional(json, "return_url", call.returnUrl());
         switch (ref.kind()) {
-            case AUTHORIZATION ->
-                label(
-                        "checkout",
-                        ref.owner(),
-                        json.writeStringProperty("currency", call.currency())
-                                .writeStringProperty("payment_method", call.subject()));
+            case AUTHORIZATION -> {
+                json.writeStringProperty("currency", call.currency())
+                        .writeStringProperty("payment_method", call.subject())
+                        .writeObjectPropertyStart("metadata")
+                        .writeStringProperty("checkout", ref.owner());
+                Json.optional(json, "terms", call.reason());
+                json.writeEndObject();
+            }
             case CAPTURE -> {
                 json.writeStringProperty("authorization", call.subject())
                         .writeObjectPropertyStart("metadata")
@@ -203,7 +210,7 @@ public final class HttpGateway implements Gateway {
     }
 
     private GatewayResult pick(GatewayCall call, List<GatewayOperation> found) {
-        return HttpAnswers.pick(found, references.reference(call.ref()), fingerprint(call));
+        return HttpAnswers.pick(found, references.reference(call.ref()), fingerprint(call), call.reason());
     }
 
     @Override
@@ -248,8 +255,8 @@ public final class HttpGateway implements Gateway {
             List<GatewayOperation> ofType = found.stream()
                     .filter(each -> each.type().equals(GatewayOperation.typeOf(ref.kind())))
                     .toList();
-            long anyTerms = ofType.isEmpty() ? 0 : ofType.getFirst().fingerprint();
-            GatewayResult picked = HttpAnswers.pick(found, references.reference(ref), anyTerms);
+            long anyTerms = ofType.isEmpty() ? 0 : Fingerprint.SHARED.of(ofType.getFirst());
+            GatewayResult picked = HttpAnswers.pick(found, references.reference(ref), anyTerms, "");
             if (picked.isOperation()) {
                 asked.addAll(ofType);
             }

@@ -537,7 +537,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** Whether a callback's operation is this call's. */
     boolean isOwn(String operation, long fingerprint) {
         return (pending == null || pending.equals(operation))
-                && scheduler.gateway().fingerprint(call()) == fingerprint;
+                && scheduler.gateway().makes(call(), fingerprint);
     }
 
     /** Its siblings' successes wait for its callback, but not beyond the first poll. */

@@ -19,6 +19,7 @@ import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.HoldTerms;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.Command;
@@ -292,7 +293,7 @@ public final class WaitingShoppers {
         if (wait == null || mustWait.test(outcome.ref().owner())) {
             return;
         }
-        if (gateway().fingerprint(wait.call) == fingerprint) {
+        if (gateway().makes(wait.call, fingerprint)) {
             dispatcher.leader().propose(Command.settle(outcome.about(wait.call.ref())));
         } else {
             scheduler.mismatchedCallback(outcome.ref());
@@ -345,8 +346,9 @@ public final class WaitingShoppers {
         }
         Order order = checkout.order();
         OperationRef ref = Challenges.authorizationOf(checkout);
+        var holding = new GatewayCall.Holding("", HoldTerms.of(order, checkout.gateway()));
         return new Wait(
-                new GatewayCall(ref, checkout.gateway(), 0, order.cardTotal(), order.currency(), "", GatewayCall.PLAIN),
+                new GatewayCall(ref, checkout.gateway(), 0, order.cardTotal(), order.currency(), "", holding),
                 challenge);
     }
 

@@ -229,8 +229,7 @@ final class RecordSearch {
     }
 
     private Stream<GatewayOperation> holds() {
-        return shown(ref(Kind.AUTHORIZATION, "", 1)).stream()
-                .filter(each -> each.isFor(order.cardTotal(), order.currency()));
+        return shown(ref(Kind.AUTHORIZATION, "", 1)).stream().filter(each -> each.isHoldFor(order));
     }
 
     private List<GatewayOperation> shown(OperationRef ref) {

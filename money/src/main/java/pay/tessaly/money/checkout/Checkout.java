@@ -119,6 +119,7 @@ public final class Checkout implements Saga {
         var steps = new CheckoutSteps(id, order, origin.gateway(), Step::new);
         Checkout checkout = new Checkout(id, order, origin.requester(), steps, context.nowMs());
         checkout.hasReleasedForm = !context.level().atLeast(FeatureLevel.V0_5);
+        steps.holdLacksTerms = checkout.hasReleasedForm;
         checkout.changedAtMs = context.nowMs();
         checkout.deadlineMs = checkout.firstDeadlineMs();
         if (order.needsCard()) {

@@ -37,6 +37,8 @@ final class CheckoutForm {
     /** It is no longer the one that the checkout began with. */
     private static final int DEADLINE_MOVED = 64;
 
+    private static final int HOLD_LACKS_TERMS = 128;
+
     private static final int GATEWAY = 1;
     private static final int ACTOR = 2;
     private static final int REASON = 3;
@@ -65,7 +67,8 @@ final class CheckoutForm {
                         | (checkout.resent ? RESENT : 0)
                         | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
                         | (steps.voidNamesLegs ? VOID_NAMES_LEGS : 0)
-                        | (deadlineMoved ? DEADLINE_MOVED : 0))
+                        | (deadlineMoved ? DEADLINE_MOVED : 0)
+                        | (steps.holdLacksTerms ? HOLD_LACKS_TERMS : 0))
                 .number(checkout.version)
                 .number(checkout.createdAtMs)
                 .number(checkout.changedAtMs - checkout.createdAtMs)
@@ -108,6 +111,7 @@ final class CheckoutForm {
         checkout.heardDecline = (flags & HEARD_DECLINE) != 0;
         checkout.resent = (flags & RESENT) != 0;
         steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
+        steps.holdLacksTerms = (flags & HOLD_LACKS_TERMS) != 0;
         steps.voidNamesLegs = (flags & VOID_NAMES_LEGS) != 0;
         checkout.deadlineMs =
                 (flags & DEADLINE_MOVED) != 0 ? createdAtMs + fields.number(DEADLINE) : checkout.firstDeadlineMs();

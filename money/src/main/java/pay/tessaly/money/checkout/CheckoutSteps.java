@@ -60,6 +60,9 @@ public final class CheckoutSteps implements Encodable {
     /** Its legs all ended alone and unsold, and its void says so. Never set below V0_4, since a key keeps its request. */
     boolean voidNamesLegs;
 
+    /** It began below V0_5, so its authorization has no {@link HoldTerms}, since a key keeps its request. */
+    boolean holdLacksTerms;
+
     CheckoutSteps(String checkout, Order order, GatewayNumber gateway, Supplier<Step> source) {
         this.checkout = checkout;
         this.order = order;
@@ -253,7 +256,8 @@ public final class CheckoutSteps implements Encodable {
         return switch (kind) {
             case AUTHORIZATION -> {
                 ThreeDSecure allowed = order.threeDSecure();
-                yield allowed == null ? GatewayCall.PLAIN : new GatewayCall.Challengeable(allowed.returnUrl());
+                yield new GatewayCall.Holding(
+                        allowed == null ? "" : allowed.returnUrl(), holdLacksTerms ? "" : HoldTerms.of(order, gateway));
             }
             case CAPTURE -> {
                 if (voiding().hasSucceeded()) {

@@ -67,6 +67,7 @@ final class ReleasedCheckoutForm {
                 new CheckoutSteps(id, order, GatewayNumber.BY_HASH, () -> Step.read(in)),
                 in.number());
         checkout.hasReleasedForm = true;
+        checkout.steps.holdLacksTerms = true;
         checkout.phase = in.choice(Phase.ALL);
         checkout.steps.reason = in.choice(Reason.ALL);
         checkout.version = in.count();

@@ -25,8 +25,12 @@ public record GatewayCall(
 
     public record Plain() implements Detail {}
 
-    /** An authorization whose shopper may be challenged, and then goes to this URL. */
-    public record Challengeable(String returnUrl) implements Detail {}
+    /**
+     * An authorization. The gateway keeps its terms for a restore.
+     *
+     * @param returnUrl where its shopper goes after a challenge, or empty if none is allowed
+     */
+    public record Holding(String returnUrl, String terms) implements Detail {}
 
     /** A capture that its client asked for alone. The gateway keeps its terms for a restore. */
     public record OneLeg(String terms) implements Detail {}
@@ -50,16 +54,17 @@ public record GatewayCall(
 
     /** Empty if the order allows no challenge. */
     public String returnUrl() {
-        return detail instanceof Challengeable(String url) ? url : "";
+        return detail instanceof Holding(String url, String _) ? url : "";
     }
 
-    /** What the gateway keeps as the operation's {@code metadata.reason} or a refund's {@code metadata.terms}, or empty. */
+    /** What the gateway keeps as the operation's {@code metadata.reason} or {@code metadata.terms}, or empty. */
     public String reason() {
         return switch (detail) {
             case OneLeg(String terms) -> terms;
             case Undoing(String reason) -> reason;
             case Refunding(String terms) -> terms;
-            case Plain _, Challengeable _, Barred _ -> "";
+            case Holding(String _, String terms) -> terms;
+            case Plain _, Barred _ -> "";
         };
     }
 
@@ -89,7 +94,7 @@ public record GatewayCall(
                 .text(subject);
         switch (detail) {
             case Plain _ -> out.number(0);
-            case Challengeable(String url) -> out.number(1).text(url);
+            case Holding(String url, String terms) -> out.number(1).text(url).text(terms);
             case OneLeg(String terms) -> out.number(2).text(terms);
             case Barred _ -> out.number(3);
             case Undoing(String reason) -> out.number(4).text(reason);
@@ -106,7 +111,7 @@ public record GatewayCall(
         int tag = in.count();
         return switch (tag) {
             case 0 -> PLAIN;
-            case 1 -> new Challengeable(in.text());
+            case 1 -> new Holding(in.text(), in.text());
             case 2 -> new OneLeg(in.text());
             case 3 -> new Barred();
             case 4 -> new Undoing(in.text());

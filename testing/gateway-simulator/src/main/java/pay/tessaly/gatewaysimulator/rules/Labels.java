@@ -15,7 +15,7 @@ import java.util.TreeMap;
  */
 record Labels(String reference, String destination, SortedMap<String, String> metadata) {
     /** These are stored as their position, which saves a tenth of an operation's memory. */
-    private static final List<String> USUAL_KEYS = List.of("checkout", "seller", "payout", "refund");
+    private static final List<String> USUAL_KEYS = List.of("checkout", "seller", "payout", "refund", "terms");
 
     private static final int LONG_TEXT = 255;
 

@@ -11,6 +11,7 @@ import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.reconcile.Discrepancies;
 import pay.tessaly.simulation.reconcile.Subscribers;
+import pay.tessaly.simulation.restore.LostOrders;
 import pay.tessaly.simulation.restore.TotalLoss;
 import pay.tessaly.simulation.scale.Operator;
 import pay.tessaly.simulation.script.OldDisks;
@@ -31,6 +32,12 @@ final class TakeOverSuites {
                 listed("take-over-finance", (world, _) -> List.of(new FinanceTeam(world)), 2),
                 listed("take-over-books", (world, _) -> books(world), 1),
                 listed("take-over-carts", (world, _) -> List.of(Carts.atRandom(world)), 2),
+                new Suites.Listed(
+                        new Suite(
+                                "lost-orders",
+                                time -> Shape.small(time).withNodes(3, 0).withFaultyMs(1),
+                                world -> List.of(new LostOrders(world))),
+                        3),
                 new Suites.Listed(
                         new Suite(
                                 "archived-old-disks",

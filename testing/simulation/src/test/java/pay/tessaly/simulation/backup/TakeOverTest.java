@@ -4,17 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.restore.LostOrders;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -193,7 +192,7 @@ class TakeOverTest {
             shown = world.client().get(path);
         }
         assertThat(shown).isNotEqualTo(before);
-        loseAllWithTheirUploads();
+        LostOrders.loseAllWithTheirUploads(world);
         world.gateway().intercept(_ -> Shop.DOWN);
         operator.start(operator.takeOver(() -> {}), 3);
 
@@ -209,7 +208,6 @@ class TakeOverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "lost-order-lends-its-hold", withExceptions = AssertionError.class)
     void anOrderWithAnotherCardDoesNotUseThatHold() {
         loseAnOrderThatHasItsHold("tok_other");
 
@@ -225,18 +223,10 @@ class TakeOverTest {
                 {"shopper": "u", "currency": "USD", "payment_method": "%s", "legs": [{"seller": "a", "amount": 1000}]}""";
         world.client().call("PUT", "/v1/checkouts/c", order.formatted(token), _ -> {});
         world.time().passMs(500);
-        loseAllWithTheirUploads();
+        LostOrders.loseAllWithTheirUploads(world);
         loseAllAndRestore();
         assertThat(shop.made(OperationType.AUTHORIZATION)).hasSize(1);
         assertThat(shop.call("GET", "/v1/checkouts/c", "").status()).isEqualTo(404);
-    }
-
-    private void loseAllWithTheirUploads() {
-        Set<String> stored = Set.copyOf(world.store().objects().keySet());
-        world.machines().forEach(Machine::destroy);
-        world.time().passMs(2000);
-        world.store().objects().keySet().retainAll(stored);
-        world.store().delay(1, 5);
     }
 
     private void loseAllAndRestore() {

@@ -54,6 +54,19 @@ class UntracedTest {
     }
 
     @Test
+    void aLostHoldIsTakenUpOnlyByAnOrderWithItsCard() {
+        shop.backUp();
+        shop.order("c", Shop.MANUAL, "a");
+        shop.restoreAndPromote();
+        String other = """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok_other", "capture": "manual",
+                 "legs": [{"seller": "a", "amount": 1000}]}""";
+
+        assertThat(shop.call("PUT", "/v1/checkouts/c", other).text("code")).isEqualTo("id_reused");
+        assertThat(shop.order("c", Shop.MANUAL, "a").isSuccess()).isTrue();
+    }
+
+    @Test
     @ExpectedToFail(value = "restore-completes-unvoided-cancel", withExceptions = AssertionError.class)
     void aCancelWhoseVoidNeverLeftStands() {
         cancelWhileTheGatewayTakesNoWrites(shop, 0);
