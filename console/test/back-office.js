@@ -104,6 +104,12 @@ export function backOfficeTests() {
     assert.equal(sellers.filter((seller) => seller.startsWith("crowd-")).length, 40);
   });
 
+  // No test may come between this and the last, whose checkouts are stuck for only 20 s.
+  test("the overview counts the stuck", async () => {
+    await open("Overview");
+    await see(/55 checkouts.* are stuck/);
+  });
+
   test("a download has the days in the fields, in dollars, and a backwards range keeps the page", async () => {
     await sell("books");
     await visit("sellers/books");
@@ -178,11 +184,6 @@ export function backOfficeTests() {
     await see(/Waits for the gateway's answer to 1 payout, CHF\s10\.00 in all/);
     await api("PUT", "/v1/sandbox", { weather: "healthy" });
     await row(/CHF\s10\.00 Held held/).waitFor();
-  });
-
-  test("the overview counts the stuck", async () => {
-    await open("Overview");
-    await see(/55 checkouts.* are stuck/);
   });
 
   test("long ids leave the amounts in view, on a laptop and on a phone, and a currency is named once", async () => {

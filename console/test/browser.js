@@ -39,11 +39,17 @@ const up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folde
 export let base = "";
 export let key = "";
 
-/** @type {(method: string, path: string, body?: object) => Promise<any>} */
-export const api = async (method, path, body) =>
-  (
-    await fetch(base + path, { method, headers: { authorization: `Bearer ${key}` }, body: JSON.stringify(body) })
-  ).json();
+/** Repeats a call that is told to try again, as a client should. @type {(method: string, path: string, body?: object) => Promise<any>} */
+export async function api(method, path, body) {
+  const request = { method, headers: { authorization: `Bearer ${key}` }, body: JSON.stringify(body) };
+  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(100)) {
+    const answer = await fetch(base + path, request);
+    const json = await answer.json();
+    if (![429, 503].includes(answer.status) || Date.now() > deadline) {
+      return json;
+    }
+  }
+}
 
 /** @type {(path: string, isReady: (answer: any) => boolean) => Promise<any>} */
 export async function until(path, isReady) {

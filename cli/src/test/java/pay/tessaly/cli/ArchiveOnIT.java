@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.eventually;
 import static pay.tessaly.cli.SmallCluster.await;
 
 import java.io.IOException;
@@ -23,12 +24,12 @@ class ArchiveOnIT {
     void aClusterTurnsItsArchiveOnOutlastsItsOutageAndObeysItsSeal() throws Exception {
         try (SmallCluster cluster = new SmallCluster(folder)) {
             cluster.complete(1, "before");
-            assertThat(tpay(cluster, 0, "cluster", "status")).contains("There is no archive");
+            eventually(() -> assertThat(tpay(cluster, 0, "cluster", "status")).contains("There is no archive"));
             refusesWhatIsNoSharedFolder(cluster);
 
             assertThat(tpay(cluster, 0, "init", "--nodes=3", "--archive=first")).contains("first is on");
             cluster.complete(2, "archived");
-            assertThat(cluster.api(1).get("/metrics").text()).containsPattern("tpay_archive_on 1");
+            eventually(() -> assertThat(cluster.api(1).get("/metrics").text()).containsPattern("tpay_archive_on 1"));
             assertThat(tpay(cluster, 1, "archive", "cancel")).contains("can't be turned off");
             assertThat(tpay(cluster, 1, "archive", "enable", "second")).contains("--replace");
 
@@ -62,9 +63,10 @@ class ArchiveOnIT {
         Files.createDirectory(archive);
         await("every node finds it gone", () -> problems(cluster) == 3);
 
-        assertThat(cluster.checkOut(1, "refused", "").status()).isEqualTo(429);
-        assertThat(cluster.api(2).get("/v1/checkouts/archived").isOk()).isTrue();
-        assertThat(tpay(cluster, 1, "cluster", "status")).contains("Payments wait for it", "is it mounted?");
+        cluster.awaitRefusal(1, "refused", 429, "archive");
+        cluster.read(2, "/v1/checkouts/archived");
+        eventually(() ->
+                assertThat(tpay(cluster, 1, "cluster", "status")).contains("Payments wait for it", "is it mounted?"));
 
         Files.delete(archive);
         Files.move(away, archive);

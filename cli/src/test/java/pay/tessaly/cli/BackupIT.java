@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.eventually;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -58,7 +59,8 @@ class BackupIT {
             AdminClient kept = newKey(cluster, "kept");
             AdminClient leaked = newKey(cluster, "leaked");
             backUpUnderLoad(admin, url);
-            assertThat(admin.get("/metrics").text()).containsPattern("tpay_last_backup_timestamp_seconds 1");
+            eventually(() ->
+                    assertThat(admin.get("/metrics").text()).containsPattern("tpay_last_backup_timestamp_seconds 1"));
             insist(admin, "DELETE", "/v1/keys/leaked", "");
             assertThat(insist(admin, "PUT", "/v1/sellers/s-0/payouts/late?wait=20", PAYOUT)
                             .path("status")
@@ -87,9 +89,9 @@ class BackupIT {
                     "/v1/gateway/webhook-secret",
                     "{\"secret\": \"%s\"}".formatted(SECRETS.webhookSecret()));
             assertThat(callBack(cluster)).isEqualTo(204);
-            assertThat(admin.send("PUT", "/v1/sellers/s-0/payouts/again", PAYOUT)
+            eventually(() -> assertThat(admin.send("PUT", "/v1/sellers/s-0/payouts/again", PAYOUT)
                             .detail())
-                    .contains("tpay promote");
+                    .contains("tpay promote"));
             assertThat(tpay(1, "recover", url)).contains("tpay promote");
             assertThat(tpay(0, "promote", url)).contains("makes no new payment");
             assertThat(tpay(1, "recover", "--fail", "s-0/unknown", "--resume", url))
@@ -276,7 +278,7 @@ class BackupIT {
         List<JsonNode> items = new ArrayList<>();
         String after = "";
         for (boolean more = true; more; ) {
-            JsonNode page = admin.require("GET", path + "&after=" + after, "");
+            JsonNode page = insist(admin, "GET", path + "&after=" + after, "");
             page.path(field).forEach(items::add);
             after = page.path("next").asString("");
             more = page.path("more").asBoolean(page.has("next"));

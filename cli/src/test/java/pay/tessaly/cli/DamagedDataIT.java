@@ -1,6 +1,8 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.answerTo;
+import static pay.tessaly.cli.Patience.eventually;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,8 +73,7 @@ class DamagedDataIT {
             stranger.process().destroyForcibly();
         }
         assertThat(cluster.folder.resolve("stranger/node")).doesNotExist();
-        assertThat(cluster.api(1).require("GET", "/v1/cluster", "").path("nodes"))
-                .hasSize(3);
+        assertThat(cluster.read(1, "/v1/cluster").path("nodes")).hasSize(3);
     }
 
     @Test
@@ -161,7 +162,7 @@ class DamagedDataIT {
                 () -> cluster.replicas(1).stream()
                         .allMatch(replica -> replica.path("state").asString().equals("halted")));
         assertThat(cluster.checkOut(1, "while-halted", "").status()).isEqualTo(503);
-        assertThat(cluster.api(1).get("/readyz").detail()).contains("halted");
+        eventually(() -> assertThat(cluster.api(1).get("/readyz").detail()).contains("halted"));
 
         int shards = cluster.replicas(1).size();
         List<Tpay> resumed = new ArrayList<>();
@@ -177,17 +178,15 @@ class DamagedDataIT {
             restartAll(resumed, "--accept-data-loss=" + awaitLossNames(resumed, shards));
             cluster.awaitReady(1);
             for (int number = 0; number < CHECKOUTS; number++) {
-                assertThat(cluster.api(1)
-                                .require("GET", "/v1/checkouts/c" + number, "")
+                assertThat(cluster.read(1, "/v1/checkouts/c" + number)
                                 .path("status")
                                 .asString())
                         .isEqualTo("completed");
             }
-            assertThat(cluster.checkOut(1, "after-the-loss", "").detail()).contains("paused");
-            cluster.api(1).require("POST", "/v1/intake/checkouts/resume", "");
+            cluster.awaitRefusal(1, "after-the-loss", 503, "paused");
+            answerTo(() -> cluster.api(1).send("POST", "/v1/intake/checkouts/resume", ""));
             cluster.complete(1, "after-the-loss");
-            assertThat(cluster.api(1)
-                            .require("GET", "/v1/accounts/gateway:clearing?currency=USD", "")
+            assertThat(cluster.read(1, "/v1/accounts/gateway:clearing?currency=USD")
                             .path("debits")
                             .asInt())
                     .isEqualTo(100 * (CHECKOUTS + 2));

@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.eventually;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,8 +21,7 @@ class DeadNodeIT {
             cluster.complete(1, "before");
             cluster.node(3).process().kill();
             cluster.node(2).process().kill();
-            SmallCluster.await(
-                    "status says why", () -> run(cluster, 1, "status").contains("no majority, since n2 and n3"));
+            eventually(() -> assertThat(run(cluster, 1, "status")).contains("no majority, since n2 and n3"));
             assertThat(run(cluster, 1, "remove", "n3")).contains("no majority");
 
             cluster.node(2).process().start();
@@ -33,7 +33,7 @@ class DeadNodeIT {
             cluster.node(1).process().terminate();
             cluster.node(1).process().start();
             cluster.complete(2, "restarted");
-            assertThat(cluster.api(2).get("/v1/checkouts/before").text()).contains("completed");
+            assertThat(cluster.read(2, "/v1/checkouts/before").toString()).contains("completed");
         }
     }
 

@@ -2,6 +2,7 @@ package pay.tessaly.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.eventually;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -88,11 +89,11 @@ class EventsIT {
                 .filter(line -> line.startsWith("{"))
                 .toList();
         assertThat(feed).hasSize(42).doesNotHaveDuplicates();
-        assertThat(delivered.stream().map(Delivered::body).distinct())
+        eventually(() -> assertThat(delivered.stream().map(Delivered::body).distinct())
                 .containsExactlyInAnyOrderElementsOf(feed.stream()
                         .filter(line -> !line.contains("refund.succeeded"))
                         .map(line -> line.replaceFirst(",\"payment_method\":\"[^\"]*\"", ""))
-                        .toList());
+                        .toList()));
         Mac mac = Mac.getInstance("HmacSHA256");
         mac.init(new SecretKeySpec(Base64.getDecoder().decode(secret.substring("whsec_".length())), "HmacSHA256"));
         for (Delivered each : delivered) {

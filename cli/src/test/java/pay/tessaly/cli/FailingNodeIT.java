@@ -2,6 +2,7 @@ package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static pay.tessaly.cli.Patience.answerTo;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,10 +111,7 @@ class FailingNodeIT {
     }
 
     private int openCalls() throws InterruptedException {
-        return cluster.api(3)
-                .require("GET", "/v1/node", "")
-                .path("open_gateway_calls")
-                .asInt();
+        return cluster.read(3, "/v1/node").path("open_gateway_calls").asInt();
     }
 
     /** Reconciliation reads the settlement feed all the time, and moves no money. */
@@ -170,7 +168,8 @@ class FailingNodeIT {
             AdminClient.Answer answer = cluster.checkOut(1, "early" + ids.incrementAndGet(), "");
             return answer.status() == 429 && answer.detail().contains("disk is nearly full");
         });
-        assertThat(cluster.api(1).get("/v1/checkouts/early" + ids.get()).status())
+        assertThat(answerTo(() -> cluster.api(1).get("/v1/checkouts/early" + ids.get()))
+                        .status())
                 .isEqualTo(404);
         Tools.run("mount", "-o", "remount,size=1g", other);
     }
@@ -242,8 +241,7 @@ class FailingNodeIT {
         cluster.node(3).process().start();
         cluster.awaitReady(3);
         for (int number = 1; number <= ids.get(); number++) {
-            assertThat(cluster.api(3)
-                            .require("GET", "/v1/checkouts/synced" + number, "")
+            assertThat(cluster.read(3, "/v1/checkouts/synced" + number)
                             .path("status")
                             .asString())
                     .isEqualTo("completed");

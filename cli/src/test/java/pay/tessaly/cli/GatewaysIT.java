@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.eventually;
 import static pay.tessaly.cli.SmallCluster.await;
 
 import java.net.InetSocketAddress;
@@ -43,8 +44,9 @@ class GatewaysIT {
                 Tessaly client = new Tessaly(List.of(cluster.node(1).url()), cluster.secrets.adminKey())) {
             tpay(cluster, 0, "key-a", "gateways", "set", "a", urlOf(a).toString());
             tpay(cluster, 0, "key-b", "gateways", "set", "b", urlOf(b).toString());
-            assertThat(cluster.api(2).get("/v1/gateways").text())
-                    .contains("gateway-1", urlOf(b).toString())
+            awaitEverywhere(cluster, "/v1/gateways", urlOf(b).toString());
+            assertThat(cluster.read(2, "/v1/gateways").toString())
+                    .contains("gateway-1")
                     .doesNotContain("key-a", SECRET);
             var onlyAtA = new Order("u", "USD", ORDER.paymentMethods().subList(0, 1), ORDER.legs());
             assertThat(sell(client, "first", onlyAtA).gateway()).isEqualTo("a");
@@ -55,7 +57,8 @@ class GatewaysIT {
             assertThat(sell(client, "second", ORDER).gateway()).isEqualTo("b");
             atA.schedule(Schedule.steady(Weather.INSTANT));
 
-            tpay(cluster, 0, "", "gateways", "retire", "a");
+            eventually(() -> tpay(cluster, 0, "", "gateways", "retire", "a"));
+            awaitEverywhere(cluster, "/v1/gateways/a", "retired");
             String refund = "{\"seller\": \"s\", \"amount\": 1000}";
             await(
                     "the refund is refused",
@@ -81,6 +84,12 @@ class GatewaysIT {
                     new AdminClient(urlOf(b), "key-b").get("/v1/settlements").text());
             tpay(cluster, 0, "", "reconcile", "b.csv", "--gateway", "b");
             tpay(cluster, 1, "", "reconcile", "b.csv", "--gateway", "a");
+        }
+    }
+
+    private static void awaitEverywhere(SmallCluster cluster, String path, String text) throws Exception {
+        for (int node : List.of(1, 2, 3)) {
+            eventually(() -> assertThat(cluster.api(node).get(path).text()).contains(text));
         }
     }
 

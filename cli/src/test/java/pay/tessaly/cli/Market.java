@@ -1,6 +1,8 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.answerTo;
+import static pay.tessaly.cli.Patience.finalAnswerTo;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -110,18 +112,12 @@ final class Market implements Closeable {
         return answer.json();
     }
 
-    /** Repeats the call through a failover, as a client should. */
+    /** Repeats the call through a failover, as a client should, and one with {@code wait} until the payment ends. */
     AdminClient.Answer send(String method, String target, String body) {
-        long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        Founding.Call call =
+                () -> cluster.admin(cluster.nodes().getFirst()).send(method, target, body.replace('\'', '"'));
         try {
-            while (true) {
-                AdminClient.Answer answer =
-                        cluster.admin(cluster.nodes().getFirst()).send(method, target, body.replace('\'', '"'));
-                if (!answer.isRetriable() || answer.status() == 500 || System.nanoTime() > deadlineNanos) {
-                    return answer;
-                }
-                Thread.sleep(100);
-            }
+            return target.contains("wait=") ? finalAnswerTo(call) : answerTo(call);
         } catch (InterruptedException interrupted) {
             throw new AssertionError(interrupted);
         }

@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.answerTo;
 
 import com.networknt.schema.InputFormat;
 import com.networknt.schema.SchemaRegistry;
@@ -187,7 +188,7 @@ class OpenApiIT {
                     .isFalse();
         }
 
-        Answer answer = node.send(method, parts[2], body);
+        Answer answer = answerTo(() -> node.send(method, parts[2], body));
 
         String status = Integer.toString(answer.status());
         softly.assertThat(status).as("%s: %s", line, answer.text()).matches(parts[0].replace('x', '.'));

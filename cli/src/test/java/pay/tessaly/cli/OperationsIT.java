@@ -2,6 +2,9 @@ package pay.tessaly.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.answerTo;
+import static pay.tessaly.cli.Patience.eventually;
+import static pay.tessaly.cli.Patience.finalAnswerTo;
 
 import java.io.IOException;
 import java.net.URI;
@@ -86,17 +89,18 @@ class OperationsIT {
     void aKeyDoesWhatItsScopeAllows(
             String scope, int checkout, int read, int books, int payout, int keys, int refund, int search, int metrics)
             throws Exception {
-        admin.require("PUT", "/v1/checkouts/scoped?wait=20", ORDER);
+        finish("PUT", "/v1/checkouts/scoped?wait=10", ORDER);
         AdminClient holder = new AdminClient(url(0), createKey("scope-" + scope, scope));
         assertThat(List.of(
-                        holder.send("PUT", "/v1/checkouts/scoped", ORDER),
-                        holder.get("/v1/checkouts/scoped"),
-                        holder.get("/v1/checkouts/scoped/entries"),
-                        holder.get("/v1/trial-balance"),
-                        holder.send("PUT", "/v1/sellers/s-2/payouts/p-1", "{\"currency\": \"USD\", \"amount\": 1}"),
-                        holder.get("/v1/keys"),
-                        holder.send("PUT", "/v1/checkouts/scoped/full-refunds/f?wait=20", "{}"),
-                        holder.get("/v1/search/checkouts?shopper=u"),
+                        finalAnswerTo(() -> holder.send("PUT", "/v1/checkouts/scoped", ORDER)),
+                        finalAnswerTo(() -> holder.get("/v1/checkouts/scoped")),
+                        finalAnswerTo(() -> holder.get("/v1/checkouts/scoped/entries")),
+                        finalAnswerTo(() -> holder.get("/v1/trial-balance")),
+                        finalAnswerTo(() -> holder.send(
+                                "PUT", "/v1/sellers/s-2/payouts/p-1", "{\"currency\": \"USD\", \"amount\": 1}")),
+                        finalAnswerTo(() -> holder.get("/v1/keys")),
+                        finalAnswerTo(() -> holder.send("PUT", "/v1/checkouts/scoped/full-refunds/f?wait=20", "{}")),
+                        finalAnswerTo(() -> holder.get("/v1/search/checkouts?shopper=u")),
                         holder.get("/metrics")))
                 .extracting(AdminClient.Answer::status)
                 .containsExactly(checkout, read, books, books, payout, keys, refund, search, metrics);
@@ -113,7 +117,8 @@ class OperationsIT {
         assertThat(tpay(1, Map.of(), "keys", "create", "leaked", "--scope=admin"))
                 .contains("has or had this name");
         assertThat(tpay(0, Map.of(), "keys", "list")).containsPattern("leaked +read-only +true");
-        assertThat(storedBytes()).contains("key/leaked/").doesNotContain(key.substring(4));
+        eventually(() -> assertThat(storedBytes()).contains("key/leaked/"));
+        assertThat(storedBytes()).doesNotContain(key.substring(4));
     }
 
     @Test
@@ -143,12 +148,15 @@ class OperationsIT {
         assertThat(callBack(url(0), SECRETS.webhookSecret()))
                 .as("after a repeat with an overlap")
                 .isEqualTo(401);
-        assertThat(storedBytes()).contains("webhook-secret").doesNotContain(next.substring(6));
+        eventually(() -> assertThat(storedBytes()).contains("webhook-secret"));
+        assertThat(storedBytes()).doesNotContain(next.substring(6));
     }
 
     @Test
     void aPauseRefusesNewCheckoutsAndLetsOpenOnesFinish() throws Exception {
-        admin.send("PUT", "/v1/checkouts/open?wait=20&until=authorized", MANUAL_ORDER);
+        eventually(() -> assertThat(admin.send("PUT", "/v1/checkouts/open?wait=10&until=authorized", MANUAL_ORDER)
+                        .text())
+                .contains("\"authorized\""));
         assertThat(tpay(0, Map.of(), "pause"))
                 .containsPattern("checkouts: +paused")
                 .containsPattern("payouts: +open");
@@ -160,13 +168,11 @@ class OperationsIT {
         HttpResponse<String> refusal = traced("PUT", "/v1/checkouts/refused", ORDER);
         assertThat(refusal.statusCode()).isEqualTo(503);
         assertThat(refusal.headers().firstValue("retry-after")).isPresent();
-        assertThat(admin.get("/v1/checkouts/refused").status()).isEqualTo(404);
-        assertThat(admin.send("PUT", "/v1/checkouts/open", MANUAL_ORDER).status())
+        assertThat(answerTo(() -> admin.get("/v1/checkouts/refused")).status()).isEqualTo(404);
+        assertThat(answerTo(() -> admin.send("PUT", "/v1/checkouts/open", MANUAL_ORDER))
+                        .status())
                 .isEqualTo(202);
-        assertThat(admin.require("POST", "/v1/checkouts/open/capture?wait=20", "")
-                        .path("status")
-                        .asString())
-                .isEqualTo("completed");
+        finish("POST", "/v1/checkouts/open/capture?wait=10", "");
         assertThat(admin.get("/metrics").text())
                 .contains(
                         "tpay_refusals_total{cause=\"new checkouts are paused\",status=\"503\"} 1.0",
@@ -188,21 +194,22 @@ class OperationsIT {
         try {
             assertThat(traced("PUT", "/v1/checkouts/stuck", ORDER).statusCode()).isEqualTo(202);
             awaitLine("outcome_unknown", "stuck");
-            assertThat(sum("tpay_unknown_outcomes")).isEqualTo(1);
-            assertThat(sum("tpay_unknown_outcome_age_seconds")).isPositive();
-            admin.send("POST", "/v1/checkouts/stuck/cancel", "");
+            eventually(() -> assertThat(sum("tpay_unknown_outcomes")).isEqualTo(1));
+            eventually(() -> assertThat(sum("tpay_unknown_outcome_age_seconds")).isPositive());
+            answerTo(() -> admin.send("POST", "/v1/checkouts/stuck/cancel", ""));
         } finally {
             cluster.gateway().resume();
         }
         awaitLine("checkout_compensated", "stuck");
-        assertThat(sum("tpay_unknown_outcomes")).isZero();
-        assertThat(sum("tpay_checkouts_total{outcome=\"canceled\"}")).isEqualTo(1);
+        eventually(() -> assertThat(sum("tpay_unknown_outcomes")).isZero());
+        eventually(() ->
+                assertThat(sum("tpay_checkouts_total{outcome=\"canceled\"}")).isEqualTo(1));
         assertThat(sum("tpay_gateway_calls_total{result=\"no_answer\"}")).isPositive();
     }
 
     @Test
     void everyMetricThatAnAlertUsesExistsAndEveryAlertHasARunbook() throws Exception {
-        admin.require("PUT", "/v1/checkouts/measured?wait=20", ORDER);
+        finish("PUT", "/v1/checkouts/measured?wait=10", ORDER);
         // A webhook's series exists only with the webhook. Nothing here opens a break, so it is sent nothing.
         admin.require(
                 "PUT",
@@ -260,8 +267,10 @@ class OperationsIT {
                 folder.resolve("other/n9/ca.crt"),
                 Files.readAllBytes(folder.resolve("certs/ca.crt")),
                 StandardOpenOption.APPEND);
-        String seed =
-                admin.require("GET", "/v1/cluster", "").at("/nodes/0/address").asString();
+        String seed = answerTo(() -> admin.get("/v1/cluster"))
+                .json()
+                .at("/nodes/0/address")
+                .asString();
         int port = Ports.random(3).first();
         Map<String, String> secrets = Map.of(
                 "TPAY_ADMIN_KEY",
@@ -284,7 +293,8 @@ class OperationsIT {
                 "--listen=127.0.0.1:" + (port + 201),
                 "--gateway=" + cluster.gatewayUrl())) {
             stranger.await("(is turned away)");
-            assertThat(admin.require("GET", "/v1/cluster", "").path("nodes")).hasSize(3);
+            assertThat(answerTo(() -> admin.get("/v1/cluster")).json().path("nodes"))
+                    .hasSize(3);
         }
     }
 
@@ -302,6 +312,11 @@ class OperationsIT {
                                 "--gateway=" + cluster.gatewayUrl())
                         .expectExit(1))
                 .contains("at least 16 characters");
+    }
+
+    private static void finish(String method, String path, String body) throws InterruptedException {
+        AdminClient.Answer answer = finalAnswerTo(() -> admin.send(method, path, body));
+        assertThat(answer.json().path("status").asString()).as(answer.text()).isEqualTo("completed");
     }
 
     private interface Check {

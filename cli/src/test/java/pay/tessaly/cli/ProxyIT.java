@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.answerTo;
 
 import java.io.IOException;
 import java.net.URI;
@@ -56,7 +57,7 @@ class ProxyIT {
             restarts.join();
             sell(shop, sold++);
 
-            assertThat(shop.get("/v1/accounts/seller:s:payable?currency=USD")
+            assertThat(answerTo(() -> shop.get("/v1/accounts/seller:s:payable?currency=USD"))
                             .json()
                             .path("balance")
                             .asLong())

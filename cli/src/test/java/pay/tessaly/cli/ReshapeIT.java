@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.eventually;
 
 import java.net.URI;
 import java.nio.file.Path;
@@ -64,10 +65,10 @@ class ReshapeIT {
                 assertThat(run(first, 0, "remove", "n5")).contains("n5 is removed");
                 assertThat(run(first, 0, "drain", "n1")).contains("n1 is drained");
                 await(cluster, report -> report.isHealthy() && report.nodes().count() == 4);
-                assertThat(run(first, 0, "status"))
+                eventually(() -> assertThat(run(first, 0, "status"))
                         .containsPattern("n1 .* draining +0 +0")
-                        .containsPattern("n4 .* active +11 ");
-                assertThat(first.data().resolve("shards")).isEmptyDirectory();
+                        .containsPattern("n4 .* active +11 "));
+                eventually(() -> assertThat(first.data().resolve("shards")).isEmptyDirectory());
                 assertThat(load.expectExit(0)).contains("PASS");
             }
             assertThat(cluster.crashes()).isEmpty();

@@ -56,7 +56,7 @@ class ShopIT {
         assertThat(pass(asked)).isEqualTo(303);
         assertThat(tpay(0, "checkout resume passes")).containsPattern("status: +authorized");
 
-        String late = tpay(3, BUY.formatted("late") + " --return-url https://shop.example/back --challenge-timeout 3");
+        String late = tpay(3, BUY.formatted("late") + " --return-url https://shop.example/back --challenge-timeout 10");
         assertThat(tpay(0, "checkout get late --wait 60")).contains("timed_out");
         assertThat(pass(late)).isEqualTo(409);
     }

@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.answerTo;
 
 import java.io.IOException;
 import java.net.URI;
@@ -78,6 +79,22 @@ final class SmallCluster implements AutoCloseable {
                         .path("status")
                         .asString("")
                         .equals("completed"));
+    }
+
+    /** The body of a 200. */
+    JsonNode read(int node, String path) throws InterruptedException {
+        AdminClient.Answer answer = answerTo(() -> api(node).get(path));
+        assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+        return answer.json();
+    }
+
+    /** Other refusals may come first, but the checkout must never be taken. */
+    void awaitRefusal(int node, String id, int status, String cause) throws Exception {
+        await(id + " gets " + status + " for " + cause, () -> {
+            AdminClient.Answer answer = checkOut(node, id, "");
+            assertThat(answer.isRetriable()).as(answer.text()).isTrue();
+            return answer.status() == status && answer.detail().contains(cause);
+        });
     }
 
     void awaitReady(int node) throws Exception {

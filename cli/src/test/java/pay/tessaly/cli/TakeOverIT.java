@@ -1,6 +1,8 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.eventually;
+import static pay.tessaly.cli.Patience.finalAnswerTo;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,13 +72,14 @@ class TakeOverIT {
                     client.get();
                 }
             }
-            assertThat(cluster.processes.crashes()).hasSize(3).allMatch(end -> end.contains("is sealed"));
+            eventually(() ->
+                    assertThat(cluster.processes.crashes()).hasSize(3).allMatch(end -> end.contains("is sealed")));
             assertThat(folder.resolve("new.cache")).doesNotExist();
             assertThat(tpay(1, "restore", archive, "--into=new")).contains("must be a new or empty folder");
 
             cluster.killNodes();
             cluster.restartOn(folder.resolve("new"));
-            assertThat(cluster.checkOut(1, "early", "").detail()).contains("tpay promote");
+            cluster.awaitRefusal(1, "early", 503, "tpay promote");
             assertThat(tpay(0, "promote")).contains("is the live one");
             assertEachIsChargedOnce(cluster);
             tpay(0, "verify");
@@ -112,10 +115,7 @@ class TakeOverIT {
         List<String> completed = new ArrayList<>();
         for (int number = 1; number <= ids.get(); number++) {
             String id = "c" + number;
-            AdminClient.Answer answer;
-            do {
-                answer = cluster.api(1).get("/v1/checkouts/" + id + "?wait=10");
-            } while (answer.isRetriable());
+            AdminClient.Answer answer = finalAnswerTo(() -> cluster.api(1).get("/v1/checkouts/" + id + "?wait=10"));
             if (answer.status() != 404) {
                 assertThat(answer.json().path("status").asString()).as(id).isEqualTo("completed");
                 completed.add(id);

@@ -1,6 +1,8 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.answerTo;
+import static pay.tessaly.cli.Patience.finalAnswerTo;
 
 import java.net.URI;
 import java.nio.file.Path;
@@ -32,8 +34,8 @@ class UpIT {
         try (Tpay up = Tpay.start(folder, "up")) {
             url = up.await("Nodes: +(\\S+)\\s");
             key = up.await("Key: +(\\S+)\\s");
-            AdminClient.Answer answer =
-                    new AdminClient(URI.create(url), key).send("PUT", "/v1/checkouts/order-1?wait=10", ORDER);
+            AdminClient.Answer answer = finalAnswerTo(
+                    () -> new AdminClient(URI.create(url), key).send("PUT", "/v1/checkouts/order-1?wait=10", ORDER));
             assertThat(answer.json().path("status").asString())
                     .as(answer.text())
                     .isEqualTo("completed");
@@ -48,8 +50,8 @@ class UpIT {
 
         try (Tpay up = Tpay.start(folder, "up")) {
             up.await("(is serving)");
-            AdminClient.Answer balance =
-                    new AdminClient(URI.create(url), key).get("/v1/accounts/seller:s-17:payable?currency=USD");
+            AdminClient.Answer balance = answerTo(
+                    () -> new AdminClient(URI.create(url), key).get("/v1/accounts/seller:s-17:payable?currency=USD"));
             assertThat(balance.json().path("balance").asLong(0))
                     .as(balance.text())
                     .isEqualTo(2599 - 260 - 193);

@@ -1,10 +1,13 @@
 package pay.tessaly.cli.local;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -17,6 +20,7 @@ public record Ports(int first, int nodes) {
     // Below the kernel's range for outgoing connections, which could take a killed node's port before it restarts.
     private static final int RANDOM_FROM = 10_000;
     private static final int RANDOM_TO = 28_000;
+    private static final List<DatagramSocket> RESERVED = new CopyOnWriteArrayList<>();
 
     /** The block from 7000, or the nearest free one after it. */
     public static Ports usual(int nodes) {
@@ -38,8 +42,31 @@ public record Ports(int first, int nodes) {
     }
 
     public boolean areFree() {
-        return isFree(gateway())
-                && IntStream.range(0, nodes).allMatch(i -> isFree(http(i)) && isFree(listen(i)) && isFree(relay(i)));
+        return all().allMatch(Ports::isFree);
+    }
+
+    /**
+     * Holds the same numbers in UDP until this process ends. The TCP ports are free while a node starts or is down, and
+     * another cluster on this machine would choose them meanwhile.
+     */
+    private boolean reserve() {
+        List<DatagramSocket> held = new ArrayList<>();
+        try {
+            for (int port : all().toArray()) {
+                held.add(new DatagramSocket(new InetSocketAddress(HOST, port)));
+            }
+        } catch (IOException taken) {
+            held.forEach(DatagramSocket::close);
+            return false;
+        }
+        RESERVED.addAll(held);
+        return true;
+    }
+
+    private IntStream all() {
+        return IntStream.concat(
+                IntStream.of(gateway()),
+                IntStream.range(0, nodes).flatMap(node -> IntStream.of(http(node), listen(node), relay(node))));
     }
 
     /** Without TLS. */
@@ -77,7 +104,7 @@ public record Ports(int first, int nodes) {
         return candidates
                 .limit(MAX_ATTEMPTS)
                 .mapToObj(first -> new Ports(first, nodes))
-                .filter(Ports::areFree)
+                .filter(ports -> ports.areFree() && ports.reserve())
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("found no free block of ports for " + nodes + " nodes"));
     }

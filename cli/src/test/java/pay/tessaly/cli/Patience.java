@@ -1,0 +1,55 @@
+package pay.tessaly.cli;
+
+import java.time.Duration;
+import pay.tessaly.cli.local.AdminClient.Answer;
+import pay.tessaly.cli.local.Founding.Call;
+
+/** Waits for what real processes reach only in time. A busy machine may hold an election or refuse a call at any moment. */
+final class Patience {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+    private static final Duration POLL = Duration.ofMillis(50);
+
+    interface Assertions {
+        void run() throws Exception;
+    }
+
+    private Patience() {}
+
+    /** Repeats the assertions until they hold, and otherwise fails as their last try did. */
+    static void eventually(Assertions assertions) throws Exception {
+        for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL)) {
+            try {
+                assertions.run();
+                return;
+            } catch (AssertionError notYet) {
+                if (isOver(startNanos)) {
+                    throw notYet;
+                }
+            }
+        }
+    }
+
+    /** Repeats a call that got no answer or was told to try again, as a client should. A 500 is a fault, and is returned. */
+    static Answer answerTo(Call call) throws InterruptedException {
+        for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL)) {
+            Answer answer = call.send();
+            if (!answer.isRetriable() || answer.status() == 500 || isOver(startNanos)) {
+                return answer;
+            }
+        }
+    }
+
+    /** Like {@link #answerTo}, and goes on while the payment is open. */
+    static Answer finalAnswerTo(Call call) throws InterruptedException {
+        for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL)) {
+            Answer answer = answerTo(call);
+            if (answer.status() != 202 || isOver(startNanos)) {
+                return answer;
+            }
+        }
+    }
+
+    private static boolean isOver(long startNanos) {
+        return System.nanoTime() - startNanos > LIMIT.toNanos();
+    }
+}
