@@ -2,12 +2,14 @@ package pay.tessaly.simulation.suite;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.fault.OvertakenCancel;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.network.FailingRelay;
 import pay.tessaly.simulation.network.PacketCensus;
 import pay.tessaly.simulation.network.Readers;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.World;
 
 /** Packets between nodes: how many a checkout costs, and relays and ticks under faults. */
@@ -18,6 +20,7 @@ public final class NetworkSuites {
 
     public static Stream<Listed> all() {
         return Stream.of(
+                new Listed(new Suite("overtaken-cancel", time -> Shape.small(time).withShards(1, 1).withFaultyMs(1), world -> List.of(new OvertakenCancel(world))), 4),
                 census(3, 1000, 4, 1),
                 census(24, 125, 22, 1),
                 census(48, 125, 22, 0),

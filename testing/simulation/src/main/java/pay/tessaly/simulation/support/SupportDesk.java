@@ -225,17 +225,21 @@ public final class SupportDesk implements Scenario {
                 !order.hasMetadata || !order.token.equals(DECLINED) || checkout.has("decline_code"),
                 "%s doesn't say why it was declined",
                 checkout);
+        JsonNode refunds = world.client().get(order.path() + "/refunds?limit=200").path("refunds");
+        long refunded = checkout.path("refunded").asLong(0);
+        Violation.unless(
+                refunded == sumWhere(refunds, "status", "succeeded"), "%s disagrees with its refunds %s", checkout, refunds);
         if (order.isFullyRefunded) {
-            long declined = world.client()
-                    .get(order.path() + "/refunds?limit=200")
-                    .path("refunds")
-                    .valueStream()
-                    .filter(refund -> text(refund, "reason").equals("declined"))
-                    .mapToLong(refund -> refund.path("amount").asLong())
-                    .sum();
-            long refunded = checkout.path("refunded").asLong(0);
+            long declined = sumWhere(refunds, "reason", "declined");
             Violation.unless(
                     refunded <= 1300 && refunded + declined >= 1300, "a full refund didn't return all of %s", checkout);
         }
+    }
+
+    private static long sumWhere(JsonNode refunds, String field, String value) {
+        return refunds.valueStream()
+                .filter(refund -> text(refund, field).equals(value))
+                .mapToLong(refund -> refund.path("amount").asLong())
+                .sum();
     }
 }
