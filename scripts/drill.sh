@@ -17,6 +17,8 @@ Drills:
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
   region        6 nodes keep five replicas in 3 zones, and the zone that leads is dead for 90 s
+  gateway-outage  the first of two gateways is silent for five minutes
+  gateway-swap  a third gateway is added, the first is retired, and the books are reconciled
   holds         the sale alone, then beside HOLDS open holds (placed at FILL_RATE), where a node is killed
   expiry        HOLDS holds all end as the sale begins. Needs libfaketime, which places them 8 days ago
   rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped.
@@ -251,6 +253,39 @@ drill_region() {
 }
 
 is_led_by() { cluster_json | jq -en '[input.shards[].leader] - $ARGS.positional == []' --args "$@" >/dev/null 2>&1; }
+
+found_with_two_gateways() {
+  gateway=$(urls 0 899)
+  "$tpay" --version >/dev/null
+  start_gateway $((PORT + 899))
+  found_cluster 3
+}
+
+drill_gateway_outage() {
+  found_with_two_gateways
+  start_load "$scripts/../workloads/gateway-outage.json" 1 2 3
+}
+
+drill_gateway_swap() {
+  found_with_two_gateways
+  start_gateway $((PORT + 898))
+  await "the third gateway listens" curl -so /dev/null "$(url 898)"
+  gateway=$(urls 0 898 899)
+  start_load "$scripts/../workloads/gateway-swap.json" 1 2 3
+  at 35
+  TPAY_NEW_GATEWAY_KEY=$TPAY_GATEWAY_KEY TPAY_NEW_WEBHOOK_SECRET=$TPAY_WEBHOOK_SECRET gateways set third "$(url 898)"
+  note "added"
+  at 60
+  gateways drain gateway-1
+  note "draining"
+  await "the first gateway is retired" gateways retire gateway-1
+  note "retired"
+  report
+  "$tpay" reconcile --url "$(url 1)"
+  exit
+}
+
+gateways() { taskset -c "$TOOL_CPUS" "$tpay" gateways "$@" --url "$(url 1)" >>"$folder/commands.log" 2>&1; }
 
 drill_holds() {
   found_cluster 3

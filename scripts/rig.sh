@@ -65,9 +65,11 @@ stop_nodes() {
   for node; do wait "${pids[$node]}" 2>/dev/null || true; done
 }
 
+start_gateway() { taskset -c "$TOOL_CPUS" "$tpay" gateway --listen "127.0.0.1:$1" >>"$folder/gateway.log" 2>&1 & }
+
 found_cluster() {
   "$tpay" --version >/dev/null
-  taskset -c "$TOOL_CPUS" "$tpay" gateway --listen "127.0.0.1:$PORT" >"$folder/gateway.log" 2>&1 &
+  start_gateway "$PORT"
   pids[gateway]=$!
   # shellcheck disable=SC2046
   start_nodes $(seq "$1")
@@ -113,7 +115,12 @@ start_sale() {
     | .pass.windows = [{from_s: $from, to_s: $seconds, min_completed_x: 0}]
       + [range($from; $seconds; $window) | {from_s: ., to_s: ([. + $window, $seconds] | min), min_accepted_share: 0.99}]' \
     "$scripts/../workloads/sale.json" >"$folder/sale.json"
-  taskset -c "$TOOL_CPUS" "$tpay" load "$folder/sale.json" --base "$RATE" --gateway "$gateway" --url "$(urls "${@:3}")" \
+  start_load "$folder/sale.json" "${@:3}"
+}
+
+# start_load WORKLOAD NODE...
+start_load() {
+  taskset -c "$TOOL_CPUS" "$tpay" load "$1" --base "$RATE" --gateway "$gateway" --url "$(urls "${@:2}")" \
     --json "$folder/report.json" >"$folder/load.log" 2>&1 &
   pids[load]=$!
   until grep -qs " offered " "$folder/load.log"; do

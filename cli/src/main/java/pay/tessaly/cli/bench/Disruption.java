@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalDouble;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,6 @@ import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.load.LoadRun;
 import pay.tessaly.load.report.Period;
 import pay.tessaly.load.report.Report;
-import pay.tessaly.load.workload.Pass;
 import pay.tessaly.load.workload.Workload;
 import pay.tessaly.load.workload.Workload.Arrival;
 
@@ -67,12 +65,7 @@ final class Disruption implements Instrument {
         workload = original.withArrivals(
                 kind.endS,
                 List.of(new Arrival(0, 0.05), new Arrival(AT_S / 2.0, 1), new Arrival(kind.endS, 1)),
-                new Pass(
-                        kind.endS,
-                        original.pass().finalWithinS(),
-                        OptionalDouble.empty(),
-                        OptionalDouble.empty(),
-                        List.of()));
+                original.pass().withoutLimits(kind.endS));
     }
 
     Workload workload() {

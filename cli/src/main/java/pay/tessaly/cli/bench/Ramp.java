@@ -6,7 +6,6 @@ import static pay.tessaly.load.report.PeriodFigures.Column.ADDED_P99_MS;
 import static pay.tessaly.load.report.PeriodFigures.Column.REFUSED_SHARE;
 
 import java.util.List;
-import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.cli.local.CpuSet;
@@ -16,7 +15,6 @@ import pay.tessaly.load.report.Figure;
 import pay.tessaly.load.report.Period;
 import pay.tessaly.load.report.PeriodFigures;
 import pay.tessaly.load.report.Report;
-import pay.tessaly.load.workload.Pass;
 import pay.tessaly.load.workload.Workload;
 import pay.tessaly.load.workload.Workload.Arrival;
 
@@ -41,12 +39,7 @@ final class Ramp implements Instrument {
                         new Arrival(WARM_S / 2.0, FIRST_RATE),
                         new Arrival(WARM_S, FIRST_RATE),
                         new Arrival(END_S, 1)),
-                new Pass(
-                        END_S,
-                        original.pass().finalWithinS(),
-                        OptionalDouble.empty(),
-                        OptionalDouble.empty(),
-                        List.of()));
+                original.pass().withoutLimits(END_S));
     }
 
     Workload workload() {

@@ -38,13 +38,14 @@ final class Gateways implements AutoCloseable {
 
     /** Every part of a run sends the same schedule. The gateways share the workload's capacity equally. */
     void schedule(Workload workload, double base, long startEpochMs, List<URI> nodes) {
-        List<Weather> timeline = new ArrayList<>(workload.gateway());
-        if (timeline.isEmpty() || timeline.getFirst().atS() > 0) {
-            timeline.addFirst(Weather.INSTANT);
-        }
         double callsPerS = base * (1 + workload.meanCartSize()) / controls.size();
         Double keyTtlS = workload.gatewayKeyTtlS().stream().boxed().findFirst().orElse(null);
         for (int index = 0; index < controls.size(); index++) {
+            boolean hasOwn = index == 0 && !workload.firstGateway().isEmpty();
+        List<Weather> timeline = new ArrayList<>(hasOwn ? workload.firstGateway() : workload.gateway());
+        if (timeline.isEmpty() || timeline.getFirst().atS() > 0) {
+            timeline.addFirst(Weather.INSTANT);
+        }
             controls.get(index)
                     .schedule(new Schedule(timeline, callsPerS, startEpochMs, keyTtlS, workload.seed() + index, nodes));
         }

@@ -25,13 +25,15 @@ public final class Audit {
         GatewayFacts gateway = new GatewayFacts(history);
         // The shares make up one record only if all are read after the last part has stopped.
         peers.awaitAll();
-        peers.shuffle(
-                GatewayOperation.class,
-                outlet -> InParallel.run(
-                        records,
-                        record -> record.read(
-                                peers.self(), operation -> outlet.send(gateway.partOf(operation), operation))),
-                gateway::add);
+        if (history.plan().workload().client().paymentMethods().isEmpty()) {
+            read(records, gateway, peers);
+        } else {
+            for (GatewayRecord record : records.reversed()) {
+                gateway.spareHolds.beginGateway(gateway.checkouts);
+                read(List.of(record), gateway, peers);
+                gateway.spareHolds.endGateway();
+            }
+        }
 
         JournalFacts journal = new JournalFacts(history, gateway, skewUs);
         LedgerAudit books = new LedgerAudit(history, journal, ledger, peers);
@@ -58,5 +60,15 @@ public final class Audit {
         long[] transferFinalUs = new long[history.transferCount()];
         Arrays.parallelSetAll(transferFinalUs, new TransferAudit(history, gateway, journal, skewUs)::check);
         return new Outcomes(history, gateway, checkoutFinalUs, transferFinalUs, books.entries());
+    }
+
+    private static void read(List<GatewayRecord> records, GatewayFacts gateway, Peers peers) throws IOException, InterruptedException {
+        peers.shuffle(
+                GatewayOperation.class,
+                outlet -> InParallel.run(
+                        records,
+                        record -> record.read(
+                                peers.self(), operation -> outlet.send(gateway.partOf(operation), operation))),
+                gateway::add);
     }
 }

@@ -24,6 +24,7 @@ final class GatewayFacts {
     final Movements reversals;
     final Movements transferred;
     final MarketFacts market;
+    final SpareHolds spareHolds;
 
     private record Span(long fromUs, long toUs) {}
 
@@ -39,6 +40,7 @@ final class GatewayFacts {
         this.history = history;
         plan = history.plan();
         market = new MarketFacts(history);
+        spareHolds = new SpareHolds(history);
         checkouts = new GatewayTrail(plan.checkouts());
         transfers = new GatewayTrail(history.transferCount());
         authorizations = new Movements(plan.checkouts());
@@ -72,6 +74,8 @@ final class GatewayFacts {
             operations.increment();
             if (isTransfer) {
                 addToTransfer(number, operation);
+            } else if (spareHolds.hasMovedOn(number)) {
+                spareHolds.add(number, operation);
             } else {
                 addToCheckout(number, operation);
             }

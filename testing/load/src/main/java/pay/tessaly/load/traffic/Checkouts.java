@@ -12,10 +12,12 @@ import pay.tessaly.load.history.Sightings;
 import pay.tessaly.load.history.Status;
 import pay.tessaly.load.plan.Ids;
 import pay.tessaly.load.plan.Plan;
+import pay.tessaly.load.workload.Workload;
 
 /** A worker's checkouts on the wire. */
 final class Checkouts implements Resources {
     private static final List<String> METADATA_NAMES = List.of("order_number", "channel", "warehouse", "campaign");
+    private static final String FIRST_METHOD = ",\"payment_methods\":[";
 
     private final History history;
     private final RunClock clock;
@@ -50,9 +52,9 @@ final class Checkouts implements Resources {
         int shopper = plan.shopper(checkout);
         text.setLength(0);
         text.append("{\"shopper\":\"").append(plan.ids().shopper(shopper));
-        text.append("\",\"currency\":\"").append(plan.currency(checkout));
-        text.append("\",\"payment_method\":\"").append(plan.ids().token(shopper));
-        text.append(plan.isManual(checkout) ? "\",\"capture\":\"manual\",\"legs\":[" : "\",\"legs\":[");
+        text.append("\",\"currency\":\"").append(plan.currency(checkout)).append('"');
+        appendTokens(checkout, plan.ids().token(shopper));
+        text.append(plan.isManual(checkout) ? ",\"capture\":\"manual\",\"legs\":[" : ",\"legs\":[");
         int first = plan.firstLeg(checkout);
         String payableAt = "";
         for (int leg = first; leg < plan.endLeg(checkout); leg++) {
@@ -72,6 +74,22 @@ final class Checkouts implements Resources {
         text.append(']');
         appendMetadata(checkout, shopper);
         return text.append('}').toString().getBytes(StandardCharsets.ISO_8859_1);
+    }
+
+    private void appendTokens(int checkout, String token) {
+        String before = FIRST_METHOD;
+        for (Workload.PaymentMethod method : plan.workload().client().paymentMethods()) {
+            if (plan.scheduledUs(checkout) >= method.fromS() * 1e6) {
+                text.append(before).append("{\"gateway\":\"").append(method.gateway());
+                text.append("\",\"token\":\"").append(token).append("\"}");
+                before = ",";
+            }
+        }
+        if (before.equals(FIRST_METHOD)) {
+            text.append(",\"payment_method\":\"").append(token).append('"');
+        } else {
+            text.append(']');
+        }
     }
 
     /** The first field names the order. Each of the others has one of a hundred values. */

@@ -11,7 +11,14 @@ public record Pass(
         double finalWithinS,
         OptionalDouble maxUnforcedCompensation,
         OptionalDouble maxGatewayThrottledShare,
+        OptionalDouble maxAtLaterGatewayS,
         List<Window> windows) {
+
+    /** Only the audit and the time to finish count. */
+    public Pass withoutLimits(double newHealAtS) {
+        OptionalDouble none = OptionalDouble.empty();
+        return new Pass(newHealAtS, finalWithinS, none, none, none, List.of());
+    }
 
     public record Window(double fromS, double toS, Map<Measure, Double> limits) {
         public boolean covers(long timeUs) {

@@ -14,6 +14,7 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 /**
  * A parsed workload file. Times are seconds from the first arrival.
  *
+ * @param firstGateway in place of {@code gateway} for the first of the gateways, unless it is empty
  * @param unknownFields the paths of fields that this runner doesn't know; any makes a run partial
  */
 public record Workload(
@@ -27,6 +28,7 @@ public record Workload(
         SortedMap<String, Double> currencies,
         Client client,
         List<Weather> gateway,
+        List<Weather> firstGateway,
         OptionalDouble gatewayKeyTtlS,
         List<NodeFault> nodeFaults,
         Pass pass,
@@ -52,7 +54,10 @@ public record Workload(
             double refundsPerCheckout,
             ManualCapture manualCapture,
             Marketplace marketplace,
-            Realism realism) {}
+            Realism realism, List<PaymentMethod> paymentMethods) {}
+
+    /** The checkouts that arrive from {@code fromS} on carry a token for this gateway. */
+    public record PaymentMethod(String gateway, double fromS) {}
 
     /**
      * @param share of all checkouts
@@ -120,6 +125,7 @@ public record Workload(
                 currencies,
                 client,
                 gateway,
+                firstGateway,
                 gatewayKeyTtlS,
                 nodeFaults,
                 newPass,

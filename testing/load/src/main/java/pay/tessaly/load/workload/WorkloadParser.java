@@ -66,6 +66,7 @@ final class WorkloadParser {
                 currencies,
                 client(file.object("client")),
                 inTimeOrder(file, "gateway", WorkloadParser::weather),
+                inTimeOrder(file, "first_gateway", WorkloadParser::weather),
                 file.optional("gateway_key_ttl_s", 0.001, 365 * MAX_SECONDS),
                 file.list("node_faults").stream().map(WorkloadParser::nodeFault).toList(),
                 pass(file.object("pass")),
@@ -154,7 +155,13 @@ final class WorkloadParser {
                 client.optional("refunds_per_checkout", 0, MAX_MULTIPLE).orElse(0),
                 manualCapture(client.object("manual_capture")),
                 marketplace(client.object("marketplace")),
-                Realism.read(client.object("realism")));
+                Realism.read(client.object("realism")),
+                client.list("payment_methods").stream().map(WorkloadParser::paymentMethod).toList());
+    }
+
+    private static Workload.PaymentMethod paymentMethod(Fields method) {
+        return new Workload.PaymentMethod(
+                method.text("gateway"), method.optional("from_s", 0, MAX_SECONDS).orElse(0));
     }
 
     private static Workload.Marketplace marketplace(Fields mix) {
@@ -214,6 +221,7 @@ final class WorkloadParser {
                 pass.optional("final_within_s", 0, MAX_SECONDS).orElse(PROMISED_FINAL_WITHIN_S),
                 pass.optional("max_unforced_compensation", 0, 1),
                 pass.optional("max_gateway_throttled_share", 0, 1),
+                pass.optional("max_at_later_gateway_s", 0, MAX_SECONDS),
                 pass.list("windows").stream().map(WorkloadParser::window).toList());
     }
 

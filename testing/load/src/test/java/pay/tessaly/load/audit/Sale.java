@@ -35,6 +35,7 @@ final class Sale implements Ledger {
     final Plan plan;
     final History history;
     final List<GatewayOperation> operations = new ArrayList<>();
+    final List<GatewayOperation> atSecondGateway = new ArrayList<>();
     final List<JournalEntry> journal = new ArrayList<>();
     final Map<String, Totals> misreadAccounts = new HashMap<>();
 
@@ -62,13 +63,16 @@ final class Sale implements Ledger {
     }
 
     Outcomes audit(Peers peers) throws IOException, InterruptedException {
-        Audit.GatewayRecord record = (share, reader) -> {
+        return Audit.run(history, List.of(recordOf(operations), recordOf(atSecondGateway)), this, peers, 1000);
+    }
+
+    private static Audit.GatewayRecord recordOf(List<GatewayOperation> operations) {
+        return (share, reader) -> {
             // Backward and interleaved, since shares come in any order.
             for (int index = operations.size() - 1 - share.index(); index >= 0; index -= share.count()) {
                 reader.accept(operations.get(index));
             }
         };
-        return Audit.run(history, List.of(record), this, peers, 1000);
     }
 
     String seller(int leg) {
