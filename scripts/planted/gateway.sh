@@ -29,7 +29,7 @@ plant never-give-up rejections gateway/HttpGateway 'yield GatewayResult.Nothing.
 plant give-up-unproved rejections gateway/CallSafety 'use.lastSentMs() + profile.inFlightMs() + lagMs()' 'use.lastSentMs()'
 plant adopt-any-amount rejections gateway/HttpAnswers 'Fingerprint.SHARED.of(operation) == fingerprint' true
 plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
-plant not-found-when-unsure faults route/Router 'call.undecided > 1' false
+plant not-found-when-unsure overtaken-cancel route/Router 'call.undecided > 1' false
 
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true

@@ -42,10 +42,10 @@ final class Gateways implements AutoCloseable {
         Double keyTtlS = workload.gatewayKeyTtlS().stream().boxed().findFirst().orElse(null);
         for (int index = 0; index < controls.size(); index++) {
             boolean hasOwn = index == 0 && !workload.firstGateway().isEmpty();
-        List<Weather> timeline = new ArrayList<>(hasOwn ? workload.firstGateway() : workload.gateway());
-        if (timeline.isEmpty() || timeline.getFirst().atS() > 0) {
-            timeline.addFirst(Weather.INSTANT);
-        }
+            List<Weather> timeline = new ArrayList<>(hasOwn ? workload.firstGateway() : workload.gateway());
+            if (timeline.isEmpty() || timeline.getFirst().atS() > 0) {
+                timeline.addFirst(Weather.INSTANT);
+            }
             controls.get(index)
                     .schedule(new Schedule(timeline, callsPerS, startEpochMs, keyTtlS, workload.seed() + index, nodes));
         }

@@ -62,7 +62,8 @@ public final class Audit {
         return new Outcomes(history, gateway, checkoutFinalUs, transferFinalUs, books.entries());
     }
 
-    private static void read(List<GatewayRecord> records, GatewayFacts gateway, Peers peers) throws IOException, InterruptedException {
+    private static void read(List<GatewayRecord> records, GatewayFacts gateway, Peers peers)
+            throws IOException, InterruptedException {
         peers.shuffle(
                 GatewayOperation.class,
                 outlet -> InParallel.run(

@@ -155,8 +155,10 @@ public final class Outcomes {
     /** The longest that a checkout took from its arrival to its end, of those that didn't end at their first gateway. */
     public double slowestAtLaterGatewayS() {
         return seconds(IntStream.range(0, checkoutFinalUs.length)
-                .filter(checkout -> gateway.spareHolds.hasMovedOn(checkout) && !history.plan().isManual(checkout))
-                .mapToLong(checkout -> checkoutFinalUs[checkout] - history.plan().scheduledUs(checkout)));
+                .filter(checkout -> gateway.spareHolds.hasMovedOn(checkout)
+                        && !history.plan().isManual(checkout))
+                .mapToLong(
+                        checkout -> checkoutFinalUs[checkout] - history.plan().scheduledUs(checkout)));
     }
 
     /** From the heal until everything accepted before it was final. Infinite if something never was. */

@@ -46,7 +46,8 @@ final class SpareHolds {
         if (isHold && !held.get(checkout)) {
             held.set(checkout);
         } else if (operation.type() != OperationType.VOID) {
-            history.checkouts().broken(Promise.ONCE, checkout, "failed over, yet the earlier gateway made " + operation);
+            history.checkouts()
+                    .broken(Promise.ONCE, checkout, "failed over, yet the earlier gateway made " + operation);
         } else if (operation.outcome() == Outcome.SUCCEEDED) {
             voidedUs.merge(checkout, operation.decidedUs(), Math::min);
         }
@@ -56,7 +57,8 @@ final class SpareHolds {
         held.stream().forEach(checkout -> {
             long dueUs = history.plan().workload().pass().dueUs(history.plan().scheduledUs(checkout));
             if (voidedUs.getOrDefault(checkout, NEVER) > dueUs) {
-                history.checkouts().broken(Promise.IN_TIME, checkout, "failed over, and its spare hold wasn't voided in time");
+                history.checkouts()
+                        .broken(Promise.IN_TIME, checkout, "failed over, and its spare hold wasn't voided in time");
             }
         });
         held.clear();

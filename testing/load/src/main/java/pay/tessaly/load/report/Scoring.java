@@ -88,7 +88,8 @@ public record Scoring(
                 .ifPresent(limit -> limits.add(new Limit(
                         "max_gateway_throttled_share", "", limit, (double) gateway.throttled() / gateway.calls())));
         pass().maxAtLaterGatewayS()
-                .ifPresent(limit -> limits.add(new Limit("max_at_later_gateway_s", "", limit, outcomes.slowestAtLaterGatewayS())));
+                .ifPresent(limit ->
+                        limits.add(new Limit("max_at_later_gateway_s", "", limit, outcomes.slowestAtLaterGatewayS())));
         for (WindowMeter meter : measured.windows()) {
             Window window = meter.window();
             String scope = Report.show(window.fromS()) + "-" + Report.show(window.toS()) + " s";

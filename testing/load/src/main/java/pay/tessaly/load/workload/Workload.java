@@ -54,7 +54,8 @@ public record Workload(
             double refundsPerCheckout,
             ManualCapture manualCapture,
             Marketplace marketplace,
-            Realism realism, List<PaymentMethod> paymentMethods) {}
+            Realism realism,
+            List<PaymentMethod> paymentMethods) {}
 
     /** The checkouts that arrive from {@code fromS} on carry a token for this gateway. */
     public record PaymentMethod(String gateway, double fromS) {}

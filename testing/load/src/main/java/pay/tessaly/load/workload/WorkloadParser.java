@@ -156,12 +156,15 @@ final class WorkloadParser {
                 manualCapture(client.object("manual_capture")),
                 marketplace(client.object("marketplace")),
                 Realism.read(client.object("realism")),
-                client.list("payment_methods").stream().map(WorkloadParser::paymentMethod).toList());
+                client.list("payment_methods").stream()
+                        .map(WorkloadParser::paymentMethod)
+                        .toList());
     }
 
     private static Workload.PaymentMethod paymentMethod(Fields method) {
         return new Workload.PaymentMethod(
-                method.text("gateway"), method.optional("from_s", 0, MAX_SECONDS).orElse(0));
+                method.text("gateway"),
+                method.optional("from_s", 0, MAX_SECONDS).orElse(0));
     }
 
     private static Workload.Marketplace marketplace(Fields mix) {

@@ -26,10 +26,11 @@ public record OvertakenCancel(World world) implements Scenario {
     public void inspect() {
         Timeline time = world.time();
         Violation.unless(time.passUntil(world::areLeadersInPlace, 30_000), "the leaders don't settle");
-        Machine leader = time.any(
-                world.machines().stream().filter(each -> each.leads(CHECKOUT_SHARD)).toList());
-        Machine asked =
-                time.any(world.machines().stream().filter(each -> each != leader).toList());
+        Machine leader = time.any(world.machines().stream()
+                .filter(each -> each.leads(CHECKOUT_SHARD))
+                .toList());
+        Machine asked = time.any(
+                world.machines().stream().filter(each -> each != leader).toList());
 
         List<byte[]> held = new ArrayList<>();
         List<Reply> answer = new ArrayList<>();

@@ -20,7 +20,12 @@ public final class NetworkSuites {
 
     public static Stream<Listed> all() {
         return Stream.of(
-                new Listed(new Suite("overtaken-cancel", time -> Shape.small(time).withShards(1, 1).withFaultyMs(1), world -> List.of(new OvertakenCancel(world))), 4),
+                new Listed(
+                        new Suite(
+                                "overtaken-cancel",
+                                time -> Shape.small(time).withShards(1, 1).withFaultyMs(1),
+                                world -> List.of(new OvertakenCancel(world))),
+                        4),
                 census(3, 1000, 4, 1),
                 census(24, 125, 22, 1),
                 census(48, 125, 22, 0),

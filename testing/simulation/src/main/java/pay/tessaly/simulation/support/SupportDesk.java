@@ -225,10 +225,14 @@ public final class SupportDesk implements Scenario {
                 !order.hasMetadata || !order.token.equals(DECLINED) || checkout.has("decline_code"),
                 "%s doesn't say why it was declined",
                 checkout);
-        JsonNode refunds = world.client().get(order.path() + "/refunds?limit=200").path("refunds");
+        JsonNode refunds =
+                world.client().get(order.path() + "/refunds?limit=200").path("refunds");
         long refunded = checkout.path("refunded").asLong(0);
         Violation.unless(
-                refunded == sumWhere(refunds, "status", "succeeded"), "%s disagrees with its refunds %s", checkout, refunds);
+                refunded == sumWhere(refunds, "status", "succeeded"),
+                "%s disagrees with its refunds %s",
+                checkout,
+                refunds);
         if (order.isFullyRefunded) {
             long declined = sumWhere(refunds, "reason", "declined");
             Violation.unless(
