@@ -10,7 +10,7 @@ plant refund-skips-sources carts checkout/Refund 'entry.shared(shares.funding(),
 plant declined-keeps-funding carts checkout/LegBalance 'fundingRefunded = fundingRefunded.beyond(shares.funding());' ''
 plant fee-not-capped carts checkout/LegBalance 'fee > feeLeft(leg)' false
 plant chosen-shares-evened carts checkout/Clawbacks 'balance.isAllocated() && !balance.captureFailed' false
-plant returned-keeps-goodwill carts checkout/Clawbacks 'returned.platformShare()' 0
+plant returned-keeps-goodwill carts checkout/Clawbacks 'returned.shares().platformShare()' 0
 
 # Late facts.
 plant failure-keeps-funding carts checkout/Clawbacks 'funding.beyond(balance.fundingUnsold)' 'Funding.NONE'

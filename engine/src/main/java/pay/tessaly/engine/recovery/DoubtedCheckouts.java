@@ -176,6 +176,14 @@ final class DoubtedCheckouts {
         return !isRecordWhole() && shard.restoration().lacksRoomFor(refund);
     }
 
+    /** The same, although a chargeback that isn't booked yet may have left the card nothing. */
+    boolean awaitsChargeback(String checkout, CheckoutCommand refund) {
+        boolean mayLackOne = !isRecordWhole()
+                || requireNonNull(lostRows).of(checkout).stream()
+                        .anyMatch(row -> row.difference().either().type() == Movement.Type.CHARGEBACK);
+        return mayLackOne && shard.restoration().mayFollowChargeback(checkout, refund);
+    }
+
     /** The resume waited for the feed. */
     private boolean isRecordWhole() {
         long feedLagMs = reactor.loop().nowMs() - feed.judgedUpToMs();

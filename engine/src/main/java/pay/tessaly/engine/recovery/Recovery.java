@@ -159,9 +159,13 @@ public final class Recovery implements Calls {
                 Answer.overloaded("the cluster was restored, and too many checkouts wait to be looked up");
             case CheckoutCommand.OfRestore(RestorationCommand.BookRefund refund) -> refusal(refund);
             case CheckoutCommand.OfRestore(RestorationCommand.RefundToSources refund)
-            when isFunded(refund.subject()) -> refusalUnlessKnown(refund.subject());
+            when isFunded(refund.subject()) -> refusalOfUntraced(refund.subject(), refund.asked());
+            // Its sender has yet to hear of the resume.
+            case CheckoutCommand.OfRestore(RestorationCommand.RefundAllToSources _)
+            when stage().hasResumed() -> Answer.unavailable("the cluster has just resumed; send this again");
             case CheckoutCommand.OfRestore(RestorationCommand.RefundAllToSources refund) ->
-                refusalUnlessKnown(refund.subject());
+                refusalOfUntraced(refund.subject(), refund.asked());
+            case CheckoutCommand.RefundAll refund when isReplaying() -> refusalOfUntraced(refund.checkout(), refund);
             case CheckoutCommand.OfRestore _ -> refusalInStandby();
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
                 refusal(
@@ -178,6 +182,14 @@ public final class Recovery implements Calls {
             case CheckoutCommand.CancelLeg leg -> refusalUnlessKnown(leg.id());
             default -> null;
         };
+    }
+
+    private @Nullable Answer refusalOfUntraced(String id, CheckoutCommand refund) {
+        Answer inDoubt = refusalUnlessKnown(id);
+        return inDoubt == null && isReplaying() && doubted != null && doubted.awaitsChargeback(id, refund)
+                ? Answer.unavailable("the cluster was restored, and can't tell whether this was made before until the"
+                        + " checkout's chargebacks are booked; send it again after `tpay recover`")
+                : inDoubt;
     }
 
     private boolean isFunded(String id) {

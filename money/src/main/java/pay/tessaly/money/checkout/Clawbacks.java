@@ -116,19 +116,20 @@ public final class Clawbacks {
         }
         balance.capture = fact.capture;
         balance.operation = fact.operation;
-        RefundShares returned = fact.refund.isEmpty()
+        Refund returned = fact.refund.isEmpty()
                 ? null
-                : ((Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)))).shares();
+                : (Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)));
         switch (fact.kind) {
             case CHARGEBACK -> balance.chargedBack += fact.amount;
             case CHARGEBACK_REVERSAL -> {
                 balance.chargedBack -= fact.amount;
                 balance.reallocations = balance.reallocations.afterWin(fact.amount);
+                balance.remember(past -> past.afterWin(fact.amount), context);
             }
             case CAPTURE_FAILURE -> balance.captureFailed = true;
             case REFUND_FAILURE -> {
                 if (returned != null) {
-                    balance.giveBack(returned, context.level());
+                    balance.giveBack(returned, context);
                 } else if (checkout.isFinal()
                         || shard.restoration().takesFactsAsLate()
                         || !context.level().atLeast(FeatureLevel.V0_4)) {
@@ -150,7 +151,9 @@ public final class Clawbacks {
                                     fact.checkout,
                                     fact.refund,
                                     fact.operation)
-                            .shared(returned.funding(), returned.platformShare())
+                            .shared(
+                                    returned.shares().funding(),
+                                    returned.shares().platformShare())
                             .at(checkout.gateway()),
                     null);
         }

@@ -3,6 +3,7 @@ package pay.tessaly.money.checkout;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -19,6 +20,7 @@ public final class LegBalance implements Encodable {
     private static final int FUNDING_UNSOLD = 2;
     private static final int ALLOCATED_REFUNDS = 3;
     private static final int REALLOCATIONS = 4;
+    private static final int PAST = 5;
 
     /** What the check of an upgrade from release 0.2 reads of a record. */
     public record Totals(
@@ -91,6 +93,18 @@ public final class LegBalance implements Encodable {
     int allocatedRefunds;
 
     Reallocations reallocations = Reallocations.NONE;
+
+    private LegPast past = LegPast.NONE;
+
+    LegPast past(Context context) {
+        return past.restores() == context.restores() ? past : new LegPast(context.restores(), List.of(), 0);
+    }
+
+    void remember(UnaryOperator<LegPast> event, Context context) {
+        if (context.keepsPast()) {
+            past = event.apply(past(context));
+        }
+    }
 
     long refundable(Split leg) {
         return leg.amount() - refunded.amount() - bySeller;
@@ -173,8 +187,10 @@ public final class LegBalance implements Encodable {
         mayBeUneven |= shares.isAllocated();
     }
 
-    void giveBack(RefundShares shares, FeatureLevel level) {
-        mayBeUneven |= level.atLeast(FeatureLevel.V0_4);
+    void giveBack(Refund refund, Context context) {
+        RefundShares shares = refund.shares();
+        remember(before -> before.with(refund, true), context);
+        mayBeUneven |= context.level().atLeast(FeatureLevel.V0_4);
         addToRefunded(
                 -shares.split().amount(), -shares.split().fee(), -shares.split().tax());
         fundingRefunded = fundingRefunded.beyond(shares.funding());
@@ -215,7 +231,8 @@ public final class LegBalance implements Encodable {
         boolean hasFields = !fundingRefunded.isEmpty()
                 || !fundingUnsold.isEmpty()
                 || allocatedRefunds > 0
-                || !reallocations.isEmpty();
+                || !reallocations.isEmpty()
+                || past.restores() > 0;
         if (!capture.isEmpty() || mayBeUneven || hasFields) {
             out.text(capture)
                     .text(operation)
@@ -232,6 +249,7 @@ public final class LegBalance implements Encodable {
                     .nested(FUNDING_UNSOLD, fundingUnsold.orNull())
                     .number(ALLOCATED_REFUNDS, allocatedRefunds)
                     .nested(REALLOCATIONS, reallocations.isEmpty() ? null : reallocations)
+                    .nested(PAST, past.restores() > 0 ? past : null)
                     .end();
         }
     }
@@ -258,7 +276,8 @@ public final class LegBalance implements Encodable {
             balance.mayBeUneven = in.flag();
             balance.evenedFee = in.number();
             balance.evenedTax = in.number();
-            TaggedFields fields = TaggedFields.readIfAny(in, REALLOCATIONS);
+            TaggedFields fields = TaggedFields.readIfAny(in, PAST);
+            balance.past = requireNonNullElse(fields.nested(PAST, LegPast::read), LegPast.NONE);
             balance.fundingRefunded = Funding.in(fields, FUNDING_REFUNDED);
             balance.fundingUnsold = Funding.in(fields, FUNDING_UNSOLD);
             balance.allocatedRefunds = fields.count(ALLOCATED_REFUNDS);

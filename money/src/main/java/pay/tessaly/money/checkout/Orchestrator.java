@@ -137,7 +137,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
     }
 
     Context context(long nowMs, Effects effects) {
-        return new Context(nowMs, outbox, effects, clawbacks, level, restoration.count() > 0);
+        return new Context(nowMs, outbox, effects, clawbacks, level, restoration.count());
     }
 
     Reply submit(String id, Order order, Origin origin, @Nullable Checkout known, boolean resent, Context context) {

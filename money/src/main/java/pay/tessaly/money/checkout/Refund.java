@@ -47,6 +47,7 @@ public final class Refund extends OneStepSaga {
     private static final int FUNDING = TERMS + 2;
     private static final int PLATFORM_SHARE = TERMS + 3;
     private static final int USUAL = TERMS + 4;
+    private static final int NOTE_LOST = TERMS + 5;
 
     private final String key;
     private final String seller;
@@ -63,6 +64,9 @@ public final class Refund extends OneStepSaga {
     /** Whether a lost cluster may have asked for it too, at another time and so with other terms. */
     private boolean followsRestore;
 
+    /** It was booked from its row, which names the key but has no reason or metadata. */
+    private boolean isNoteLost;
+
     private Refund(String key, String seller, String currency, String capture, long createdAtMs, RefundShares shares) {
         super(createdAtMs);
         this.key = key;
@@ -72,7 +76,15 @@ public final class Refund extends OneStepSaga {
         this.shares = shares;
     }
 
-    /** @param shownTerms null for a new refund. For one that a restore books, what the gateway has of its {@link RefundTerms} */
+    /** What a restore knows of a refund that the lost cluster made. */
+    sealed interface Lost {
+        /** @param terms what the gateway has of its {@link RefundTerms} */
+        record Shown(String terms) implements Lost {}
+
+        record WithoutCard(Funding sources) implements Lost {}
+    }
+
+    /** @param known null for a new refund */
     static Refund start(
             String key,
             Checkout checkout,
@@ -80,11 +92,12 @@ public final class Refund extends OneStepSaga {
             long amount,
             Allocation asked,
             RefundNote note,
-            @Nullable String shownTerms,
+            @Nullable Lost known,
             Refundable refundable,
             Context context) {
         Order order = checkout.order();
         Order.Leg sold = checkout.sold(leg);
+        String shownTerms = known instanceof Lost.Shown(String text) ? text : null;
         RefundTerms lost = shownTerms == null ? null : RefundTerms.parse(shownTerms, amount, sold.funding());
         String capture = checkout.steps().capture(leg).operation();
         long createdAtMs = lost == null ? context.nowMs() : Math.min(lost.createdAtMs(), context.nowMs());
@@ -98,12 +111,15 @@ public final class Refund extends OneStepSaga {
         refund.note = lost == null || lost.keyName().equals(note.keyName())
                 ? note
                 : new RefundNote(note.reason(), note.metadata(), lost.keyName());
+        refund.isNoteLost = lost != null && note.equals(RefundNote.NONE);
         boolean hasNewTerms = shownTerms == null && context.level().atLeast(FeatureLevel.V0_5);
         refund.followsRestore = hasNewTerms && context.isRestored();
         refund.gateway = checkout.gateway();
         boolean isSold = checkout.isSold(leg, context.level());
         RefundShares shares = null;
-        if (isSold) {
+        if (known instanceof Lost.WithoutCard(Funding sources)) {
+            shares = refundable.takeFromSources(checkout.key(), sold, sources, asked);
+        } else if (isSold) {
             shares = shownTerms == null
                     ? refundable.take(checkout.key(), sold, amount, asked, context.level())
                     : refundable.takeAgain(checkout.key(), sold, amount, lost == null ? null : lost.shares());
@@ -118,6 +134,9 @@ public final class Refund extends OneStepSaga {
         if (lost != null || hasNewTerms) {
             refund.terms =
                     (lost != null ? lost : new RefundTerms(shares, createdAtMs, note.keyName())).text(sold.funding());
+        }
+        if (context.keepsPast() && shares.card() > 0) {
+            refundable.remember(checkout.key(), sold.seller(), refund, context);
         }
         refund.reserve(context);
         return refund;
@@ -152,7 +171,7 @@ public final class Refund extends OneStepSaga {
         if (step.hasSucceeded()) {
             pay(context);
         } else if (step.isDeclined()) {
-            refundable.giveBack(Saga.ownerOf(key), seller, shares, context.level());
+            refundable.giveBack(Saga.ownerOf(key), seller, this, context);
             context.clawbacks().review(Saga.ownerOf(key), seller, context);
             post(EntryKind.REFUND_FAILED, "", Origin.UNKNOWN, context);
         }
@@ -249,6 +268,10 @@ public final class Refund extends OneStepSaga {
         return shares;
     }
 
+    boolean agreesWith(RefundNote retry) {
+        return isNoteLost || note.agreesWith(retry);
+    }
+
     public RefundNote note() {
         return note;
     }
@@ -263,6 +286,7 @@ public final class Refund extends OneStepSaga {
                 .nested(FUNDING, shares.funding().orNull())
                 .number(PLATFORM_SHARE, shares.platformShare())
                 .nested(USUAL, shares.usual())
+                .flag(NOTE_LOST, isNoteLost)
                 .end();
         split().write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
@@ -270,7 +294,7 @@ public final class Refund extends OneStepSaga {
     }
 
     public static Refund read(String key, Decoder in) {
-        TaggedFields fields = TaggedFields.readIfAny(in, USUAL);
+        TaggedFields fields = TaggedFields.readIfAny(in, NOTE_LOST);
         Refund refund = new Refund(
                 key,
                 in.text(),
@@ -285,6 +309,7 @@ public final class Refund extends OneStepSaga {
         refund.gateway = Origin.read(fields).gateway();
         refund.terms = fields.text(TERMS);
         refund.followsRestore = fields.flag(FOLLOWS_RESTORE);
+        refund.isNoteLost = fields.flag(NOTE_LOST);
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);

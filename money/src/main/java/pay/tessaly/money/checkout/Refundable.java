@@ -35,6 +35,13 @@ public record Refundable(ShardHistory history) {
         return take(checkout, leg, balance, RefundShares.allocate(usual, balance.nextFunding(leg, amount), asked));
     }
 
+    /** The same, for a lost refund that went to these sources alone. They have room for it. */
+    RefundShares takeFromSources(String checkout, Order.Leg leg, Funding sources, Allocation asked) {
+        LegBalance balance = find(checkout, leg.seller());
+        Split usual = balance.nextSplit(leg.split(), sources.total());
+        return take(checkout, leg, balance, RefundShares.allocate(usual, sources, asked));
+    }
+
     /**
      * The same, for a refund that a lost cluster made. Its fee and tax stand if the leg still has them or a client chose them,
      * and the totals are evened out later.
@@ -70,9 +77,15 @@ public record Refundable(ShardHistory history) {
         return part.beyond(whole).amount() == 0;
     }
 
-    void giveBack(String checkout, String seller, RefundShares shares, FeatureLevel level) {
+    void giveBack(String checkout, String seller, Refund refund, Context context) {
         LegBalance balance = find(checkout, seller);
-        balance.giveBack(shares, level);
+        balance.giveBack(refund, context);
+        save(checkout, seller, balance);
+    }
+
+    void remember(String checkout, String seller, Refund refund, Context context) {
+        LegBalance balance = find(checkout, seller);
+        balance.remember(past -> past.with(refund, false), context);
         save(checkout, seller, balance);
     }
 

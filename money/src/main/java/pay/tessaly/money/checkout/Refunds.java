@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Outcome;
@@ -27,14 +28,14 @@ record Refunds(
         return ask(asked, null, mayFail, context);
     }
 
-    /** @param shownTerms see {@link Refund#start} */
-    Reply ask(CheckoutCommand.AskRefund asked, @Nullable String shownTerms, boolean mayFail, Context context) {
+    /** @param lost see {@link Refund#start} */
+    Reply ask(CheckoutCommand.AskRefund asked, Refund.@Nullable Lost lost, boolean mayFail, Context context) {
         String key = Saga.key(asked.checkout(), asked.id());
         Refund known = sagas.find(key);
         if (known != null) {
             boolean isSame = Party.isCalled(known.seller(), asked.seller())
                     && known.shares().followFrom(asked.amount(), asked.allocation())
-                    && known.note().agreesWith(asked.note());
+                    && known.agreesWith(asked.note());
             return isSame ? known : Verdict.ID_REUSED;
         }
         Checkout checkout = checkouts.find(asked.checkout());
@@ -45,15 +46,15 @@ record Refunds(
         if (leg < 0) {
             return Verdict.SELLER_NOT_IN_CHECKOUT;
         }
-        if (shownTerms == null && !asked.allocation().isUsual() && checkout.isSold(leg)) {
+        if (!(lost instanceof Refund.Lost.Shown) && !asked.allocation().isUsual() && checkout.isSold(leg)) {
             Verdict verdict = refundable.admits(checkout.key(), checkout.sold(leg), asked.amount(), asked.allocation());
             if (verdict != Verdict.OK) {
                 return verdict;
             }
         }
         RefundNote note = context.level().atLeast(FeatureLevel.V0_3) ? asked.note() : RefundNote.NONE;
-        Refund refund = Refund.start(
-                key, checkout, leg, asked.amount(), asked.allocation(), note, shownTerms, refundable, context);
+        Refund refund =
+                Refund.start(key, checkout, leg, asked.amount(), asked.allocation(), note, lost, refundable, context);
         if (refund.isFinal() && !mayFail) {
             return Verdict.WOULD_FAIL;
         }
@@ -64,30 +65,58 @@ record Refunds(
         return refund;
     }
 
-    /** See {@link RestorationCommand.RefundToSources}. A failure of its capture, which was booked first, is taken to have come after it. */
+    /** See {@link RestorationCommand.RefundToSources}. */
     Reply askWithoutCard(CheckoutCommand.AskRefund asked, Context context) {
         if (sagas.find(Saga.key(asked.checkout(), asked.id())) != null) {
             return ask(asked, false, context);
         }
         Checkout checkout = checkouts.find(asked.checkout());
         int leg = checkout == null ? -1 : checkout.order().legOf(asked.seller());
-        if (checkout == null || leg < 0 || !checkout.isSold(leg) || !goesToSources(checkout, leg, asked.amount())) {
+        if (checkout == null || leg < 0) {
             return Verdict.WOULD_FAIL;
         }
+        Funding sources = withoutCard(checkout, leg, asked.amount(), context);
+        return sources == null ? Verdict.WOULD_FAIL : askOfSources(asked, checkout, leg, sources, context);
+    }
+
+    boolean mayFollowChargeback(Checkout of, CheckoutCommand asked, Context context) {
+        if (asked instanceof CheckoutCommand.AskRefund one) {
+            int leg = of.order().legOf(one.seller());
+            return leg >= 0 && isFunded(of, leg) && withoutCard(of, leg, one.amount(), context) == null;
+        }
+        if (asked instanceof CheckoutCommand.RefundAll all
+                && findFull(FullRefund.key(all.checkout(), all.id())) == null) {
+            List<Part> parts = partsOf(all, of, false, context);
+            return isAnothersRefund(parts, of, context)
+                    || parts.stream()
+                            .anyMatch(part -> part.made == null && part.sources == null && isFunded(of, part.leg));
+        }
+        return false;
+    }
+
+    private static boolean isFunded(Checkout checkout, int leg) {
+        return !checkout.sold(leg).funding().isEmpty();
+    }
+
+    private @Nullable Funding withoutCard(Checkout checkout, int leg, long amount, Context context) {
+        if (!checkout.isSold(leg) || !context.level().atLeast(FeatureLevel.V0_5)) {
+            return null;
+        }
+        Order.Leg sold = checkout.sold(leg);
+        LegBalance balance = refundable.find(checkout.key(), sold.seller());
+        return balance.past(context).withoutCard(sold, balance, amount);
+    }
+
+    /** A failure of its capture, which was booked first, is taken to have come after it. */
+    private Reply askOfSources(
+            CheckoutCommand.AskRefund asked, Checkout checkout, int leg, Funding sources, Context context) {
         Order.Leg sold = checkout.sold(leg);
         if (refundable.find(checkout.key(), sold.seller()).captureFailed) {
             context.clawbacks().makeRoom(checkout, leg, sold.card(), sold.funding(), context);
         }
-        Reply reply = ask(asked, false, context);
+        Reply reply = ask(asked, new Refund.Lost.WithoutCard(sources), false, context);
         context.clawbacks().review(checkout.key(), sold.seller(), context);
         return reply;
-    }
-
-    private boolean goesToSources(Checkout checkout, int leg, long amount) {
-        Order.Leg sold = checkout.sold(leg);
-        LegBalance balance = refundable.find(checkout.key(), sold.seller());
-        return amount <= balance.refundable(sold.split()) + balance.unsold
-                && balance.nextFunding(sold, amount).total() == amount;
     }
 
     /**
@@ -108,19 +137,19 @@ record Refunds(
         if (checkout == null) {
             return Verdict.NOT_FOUND;
         }
-        List<Part> parts = partsOf(asked, checkout);
+        List<Part> parts = partsOf(asked, checkout, mayCall, context);
         if (parts.isEmpty()) {
             return Verdict.SELLER_NOT_IN_CHECKOUT;
         }
         if (parts.stream().noneMatch(part -> checkout.isSold(part.leg, context.level()))) {
             return Verdict.NOT_COMPLETED;
         }
-        if (isAnothersRefund(parts, checkout, context.level())) {
+        if (isAnothersRefund(parts, checkout, context)) {
             return Verdict.ID_REUSED;
         }
         if (!mayCall
                 && (parts.stream().anyMatch(part -> leftWithCard(part, checkout, context.level()) > 0)
-                        || parts.stream().allMatch(part -> left(part, checkout, context.level()) == 0))) {
+                        || parts.stream().allMatch(part -> part.sources == null || part.sources.isEmpty()))) {
             return Verdict.WOULD_FAIL;
         }
         List<String> ids = new ArrayList<>();
@@ -138,28 +167,36 @@ record Refunds(
         return show(asked.checkout(), made);
     }
 
-    /** @param made after a restore, a part may be booked again before its full refund is sent again */
+    /**
+     * @param made after a restore, a part may be booked again before its full refund is sent again
+     * @param sources its shares, if its full refund is sent again and it can have had no call
+     */
     private record Part(
-            String key, int leg, String seller, @Nullable Refund made) {}
+            String key,
+            int leg,
+            String seller,
+            @Nullable Refund made,
+            @Nullable Funding sources) {}
 
     /**
      * Whether a part exists that isn't of a refund of all that remains now. A client has used its id for something else, or
      * it was made before a restore, when less remained. Its full refund's amounts were fixed then.
      */
-    private boolean isAnothersRefund(List<Part> parts, Checkout checkout, FeatureLevel level) {
+    private boolean isAnothersRefund(List<Part> parts, Checkout checkout, Context context) {
+        FeatureLevel level = context.level();
         return parts.stream()
                         .anyMatch(
                                 part -> part.made != null && !part.made.seller().equals(part.seller))
                 || (level.atLeast(FeatureLevel.V0_4)
                         && parts.stream().anyMatch(part -> part.made != null)
                         && parts.stream()
-                                .anyMatch(part -> leftWithCard(part, checkout, level) > cameBack(part, level)));
+                                .anyMatch(part -> leftWithCard(part, checkout, level) > cameBack(part, context)));
     }
 
-    /** A part that was declined, or failed late, has made its amount refundable again, though its full refund did take it. */
-    private long cameBack(Part part, FeatureLevel level) {
+    /** A part that was declined, or failed late, has made its amount refundable again, though its full refund did take it. So may an earlier refund or a dispute have. */
+    private long cameBack(Part part, Context context) {
         Refund made = part.made;
-        if (made == null || !level.atLeast(FeatureLevel.V0_5)) {
+        if (made == null || !context.level().atLeast(FeatureLevel.V0_5)) {
             return 0;
         }
         long amount = made.split().amount();
@@ -169,30 +206,50 @@ record Refunds(
                         made.step().operation(),
                         made.currency(),
                         made.shares().card());
-        return hasFailed ? amount : 0;
+        return Math.max(
+                hasFailed ? amount : 0,
+                refundable
+                        .find(Saga.ownerOf(part.key), part.seller)
+                        .past(context)
+                        .cameBack());
     }
 
     /** Nothing, for a new part that would have no call. A restore can't have booked that one ahead of its full refund. */
     private long leftWithCard(Part part, Checkout checkout, FeatureLevel level) {
-        long left = left(part, checkout, level);
-        return left > 0 && part.made == null && goesToSources(checkout, part.leg, left) ? 0 : left;
+        return part.sources != null ? 0 : left(part, checkout, level);
     }
 
     private long left(Part part, Checkout checkout, FeatureLevel level) {
         return checkout.isSold(part.leg, level) ? refundable.left(checkout.key(), checkout.sold(part.leg)) : 0;
     }
 
-    private List<Part> partsOf(CheckoutCommand.RefundAll asked, Checkout checkout) {
+    private List<Part> partsOf(CheckoutCommand.RefundAll asked, Checkout checkout, boolean mayCall, Context context) {
         List<Part> parts = new ArrayList<>();
         FullRefund.partIds(asked, checkout.order()).forEach((seller, id) -> {
             String key = Saga.key(asked.checkout(), id);
-            parts.add(new Part(key, checkout.order().legOf(seller), seller, sagas.find(key)));
+            parts.add(new Part(key, checkout.order().legOf(seller), seller, sagas.find(key), null));
         });
+        if (!mayCall || parts.stream().anyMatch(part -> part.made != null)) {
+            parts.replaceAll(part -> part.made != null
+                    ? part
+                    : new Part(
+                            part.key,
+                            part.leg,
+                            part.seller,
+                            null,
+                            withoutCard(checkout, part.leg, LegPast.ALL, context)));
+        }
         return parts;
     }
 
     /** Returns whether anything was left to refund. */
     private boolean start(Part part, Checkout checkout, RefundNote note, Context context) {
+        if (part.sources != null) {
+            var asked = new CheckoutCommand.AskRefund(
+                    checkout.key(), Saga.idOf(part.key), part.seller, part.sources.total(), note);
+            return !part.sources.isEmpty()
+                    && askOfSources(asked, checkout, part.leg, part.sources, context) instanceof Refund;
+        }
         long left = left(part, checkout, context.level());
         if (left > 0) {
             sagas.add(

@@ -207,11 +207,11 @@ public final class Restoration implements Encodable {
         if (known != null
                 || (lacking > 0 && !hasFailed)
                 || asked.amount() > sold.split().amount()) {
-            return shard.refunding().ask(named, shown.terms(), false, context);
+            return shard.refunding().ask(named, new Refund.Lost.Shown(shown.terms()), false, context);
         }
         Split replacements = setAside(checkout, leg, lack);
         shard.clawbacks().makeRoom(checkout, leg, card, funding, context);
-        Reply started = shard.refunding().ask(named, shown.terms(), false, context);
+        Reply started = shard.refunding().ask(named, new Refund.Lost.Shown(shown.terms()), false, context);
         boolean wasMade = trace.wasMade() || hasFailed;
         if (wasMade && started instanceof Refund refund) {
             settleAsMade(refund, trace, context);
@@ -236,6 +236,12 @@ public final class Restoration implements Encodable {
                 && shard.find(Saga.key(asked.checkout(), asked.id())) == null
                 && legOf(shown, checkout) >= 0
                 && lackOfRoom(shown, checkout, legOf(shown, checkout)).amount() > 0;
+    }
+
+    /** Whether a resent refund would be refused only because its leg's card part isn't used up. */
+    public boolean mayFollowChargeback(String id, CheckoutCommand asked) {
+        return shard.find(id) instanceof Checkout checkout
+                && shard.refunding().mayFollowChargeback(checkout, asked, shard.context(0, Effects.NONE));
     }
 
     private static int legOf(RestorationCommand.BookRefund shown, Checkout checkout) {

@@ -155,17 +155,7 @@ final class Cart {
     }
 
     private void fail(OperationType type, JsonNode leg) {
-        if (!factsRace && type == OperationType.REFUND && calls.stream().anyMatch(Cart::dependsOnEarlierRefunds)) {
-            return;
-        }
         made(type, leg).ifPresent(operation -> tell("failures", Orders.object(), operation));
-    }
-
-    /** The gateway has no record of its shares. So a restore refuses it, as the manual says, if an earlier refund has come back since. */
-    private static boolean dependsOnEarlierRefunds(Call call) {
-        return call.target.contains("/full-refunds/")
-                || (call.target.contains("/refunds/")
-                        && call.reply.body().path("card_amount").asLong(1) == 0);
     }
 
     private void dispute(JsonNode leg) {

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -155,32 +155,125 @@ class ResentFullRefundTest {
         assertThat(refunded()).containsExactly(1000L);
     }
 
-    @Test
-    @ExpectedToFail(value = "resent-cardless-refund-is-refused", withExceptions = AssertionError.class)
-    void aFundedOneComesBackAfterAnEarlierRefundFailedLate() {
-        String order = """
-                {"shopper": "u", "currency": "USD", "payment_method": "tok",
-                 "legs": [{"seller": "a", "amount": 1000, "funding": [{"source": "gift", "amount": 500}]}]}""";
-        shop.call("PUT", "/v1/checkouts/c?wait=5", order);
-        shop.backUp();
-        assertThat(shop.refund("c", "a", 600).number("card_amount")).isEqualTo(300);
-        String capture = shop.made(OperationType.CAPTURE).getFirst().id();
-        shop.world
-                .gateway()
-                .control("POST", "/sim/chargebacks", "{\"operation\": \"%s\", \"amount\": 200}".formatted(capture));
-        shop.world.time().passMs(30_000);
-        assertThat(refundAll().number("amount")).isEqualTo(200);
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aFundedOneComesBackAfterAnEarlierRefundFailedLate(boolean isFull, boolean isRestBookedFirst) {
+        String path = isFull ? PATH : "/v1/checkouts/c/refunds/f?wait=5";
+        String body = isFull ? BODY : "{\"seller\": \"a\", \"amount\": 200}";
+        useUpTheCard("");
+        assertThat(shop.call("PUT", path, body).number("amount")).isEqualTo(200);
         shop.failLate(OperationType.REFUND);
         shop.restoreAndPromote();
         shop.refund("c", "a", 600);
         shop.steps.await("can_resume");
-        shop.steps.book();
+        if (isRestBookedFirst) {
+            shop.steps.book();
+        }
+
+        assertComesBack(path, body, 200, 0);
+    }
+
+    @Test
+    void andAfterALaterRefundWasBookedFirst() {
+        useUpTheCard("");
+        refundAll();
+        shop.failLate(OperationType.REFUND);
+        shop.call("PUT", "/v1/checkouts/c/refunds/later?wait=5", "{\"seller\": \"a\", \"amount\": 400}");
+        restoreAndBook(600);
+
+        assertComesBack(PATH, BODY, 200, 0);
+    }
+
+    @Test
+    void andAfterTheDisputeWasWon() {
+        useUpTheCard("");
+        refundAll();
+        String chargeback = shop.made(OperationType.CHARGEBACK).getFirst().id();
+        shop.world
+                .gateway()
+                .control("POST", "/sim/chargeback-reversals", "{\"operation\": \"%s\"}".formatted(chargeback));
+        shop.world.time().passMs(5000);
+        assertThat(shop.made(OperationType.CHARGEBACK_REVERSAL)).hasSize(1);
+        restoreAndBook(600);
+
+        assertComesBack(PATH, BODY, 200, 0);
+    }
+
+    @Test
+    void andBesideAPartThatTheGatewayShows() {
+        useUpTheCard(", {\"seller\": \"b\", \"amount\": 1000}");
+        assertThat(refundAll().number("amount")).isEqualTo(1200);
+        shop.failLate(OperationType.REFUND);
+        restoreAndBook(600);
+
+        assertComesBack(PATH, BODY, 1200, 1000);
+    }
+
+    @Test
+    void takesNothingOfALegWhoseRefundStillStoodThen() {
+        shop.sell("c", "a", "b");
+        shop.refund("c", "a", 1000);
+        shop.backUp();
+        assertThat(refundAll().number("amount")).isEqualTo(1000);
+        shop.failLate(OperationType.REFUND);
+        restoreAndBook(1000);
+
+        assertComesBack(PATH, BODY, 1000, 1000);
+    }
+
+    @Test
+    void aNewOneAfterTheResumeTakesAllThatRemainsNow() {
+        useUpTheCard("");
+        shop.failLate(OperationType.REFUND);
+        restoreAndBook(600);
+        shop.steps.resume("{}");
         List<Reply> replies = new ArrayList<>();
         shop.world.client().insist("PUT", PATH, BODY, replies::add);
         shop.world.time().passMs(5000);
         finish();
 
-        assertThat(replies).singleElement().matches(reply -> reply.isSuccess() && reply.number("amount") == 200);
+        assertThat(replies).map(reply -> reply.number("amount")).containsExactly(800L);
+    }
+
+    /** Leaves 200 of leg a, all of it the gift card's. */
+    private void useUpTheCard(String otherLegs) {
+        shop.call("PUT", "/v1/checkouts/c?wait=5", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok",
+                 "legs": [{"seller": "a", "amount": 1000, "funding": [{"source": "gift", "amount": 500}]}%s]}""".formatted(otherLegs));
+        shop.backUp();
+        assertThat(shop.refund("c", "a", 600).number("card_amount")).isEqualTo(300);
+        String capture = shop.made(OperationType.CAPTURE).stream()
+                .filter(each -> each.amount() == 500)
+                .findFirst()
+                .orElseThrow()
+                .id();
+        shop.world
+                .gateway()
+                .control("POST", "/sim/chargebacks", "{\"operation\": \"%s\", \"amount\": 200}".formatted(capture));
+        shop.world.time().passMs(30_000);
+    }
+
+    private void restoreAndBook(long firstRefund) {
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        shop.steps.book();
+        shop.refund("c", "a", firstRefund);
+    }
+
+    private void assertComesBack(String path, String body, long amount, long card) {
+        List<Long> before = refunded();
+        List<Reply> replies = new ArrayList<>();
+        shop.world.client().insist("PUT", path, body, replies::add);
+        shop.world.time().passMs(5000);
+        shop.steps.book();
+        shop.world.time().passMs(5000);
+        finish();
+
+        assertThat(replies).singleElement().matches(Reply::isSuccess);
+        assertThat(replies.getFirst().number("amount")).isEqualTo(amount);
+        assertThat(replies.getFirst().body().path("card_amount").asLong(amount)).isEqualTo(card);
+        assertThat(refunded()).isEqualTo(before);
+        assertThat(shop.steps.verify()).isEqualTo("passed");
     }
 
     private Reply refundAll() {
