@@ -5,6 +5,7 @@ usage="usage: [SETTING=VALUE...] finance-drill.sh DRILL COUNT
 Drills:
   settlement  sells COUNT legs (at FILL_RATE checkouts a second), and reconciles the gateway's file of them
   pending     sells COUNT legs that all become payable DUE_S after the start, and waits for that
+  calls       sells for COUNT half minutes (at FILL_RATE), and then times the other calls. Needs Node.js
 Settings: CORES (of each node), FIRST_CPU, TOOL_CPUS, PORT (the first of 900), TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
 count=$2
@@ -54,9 +55,13 @@ sell_deferred() {
     --parallel-max 48 >/dev/null 2>&1
 }
 
+hurry_gateway() {
+  curl -sf -H "authorization: Bearer $TPAY_GATEWAY_KEY" -X PUT -d '{"latency_ms": {"p50": 1, "p99": 2}}' "$gateway/sim/weather" >/dev/null
+}
+
 drill_pending() {
   local due_s=$((EPOCHSECONDS + DUE_S)) batch middle_s
-  curl -sf -H "authorization: Bearer $TPAY_GATEWAY_KEY" -X PUT -d '{"latency_ms": {"p50": 1, "p99": 2}}' "$gateway/sim/weather" >/dev/null
+  hurry_gateway
   for ((batch = 1; batch <= count / 50000; batch++)); do
     sell_deferred "$batch" "$(utc "$due_s")"
     ((batch != count / 100000)) || middle_s=$EPOCHSECONDS
@@ -72,6 +77,14 @@ drill_pending() {
   show_memory pending_legs
   api /v1/trial-balance | jq -ce '.currencies[].accounts[] | select(.account == "seller:*:pending" and .balance == 0)'
   timed verify --json >/dev/null
+}
+
+drill_calls() {
+  for _ in $(seq "$count"); do add_history; done
+  await "every checkout is final" is_zero open_checkouts
+  hurry_gateway
+  echo "$(history_mb 1) MB of history"
+  taskset -c "$TOOL_CPUS" node "$scripts/calls.mjs" "$TPAY_URL"
 }
 
 declare -F "drill_$1" >/dev/null || { echo "$usage" >&2 && exit 2; }

@@ -7,6 +7,8 @@ public record Route(String method, String path, Access access, Consumer<Exchange
     /** What an event or a line of a list costs of the {@link ReadBudget}, where an entry of the journal costs one. */
     public static final int ROWS_PER_LISTED = 5;
 
+    public static final int ROWS_PER_SEARCH = 5000;
+
     private static final int USUAL_LIMIT = 100;
 
     /** A read whose cost grows with its parameter {@code limit}, and which therefore waits for the {@link ReadBudget}. */
@@ -15,6 +17,12 @@ public record Route(String method, String path, Access access, Consumer<Exchange
             int limit = exchange.target().whole("limit", 1, maxLimit, USUAL_LIMIT);
             exchange.inBulk(limit * ROWS_PER_LISTED, () -> handler.accept(exchange));
         });
+    }
+
+    /** A read that may go through far more than it returns. It takes as much of the {@link ReadBudget} as the longest list. */
+    public static Route searching(String path, Consumer<Exchange> handler) {
+        return new Route(
+                "GET", path, Access.READ, exchange -> exchange.inBulk(ROWS_PER_SEARCH, () -> handler.accept(exchange)));
     }
 
     /** What a caller needs, and whether the cluster must exist. */

@@ -80,7 +80,7 @@ record ShardDuties(
         Ledger ledger = state.part(Ledger.class);
         LedgerDuties.Factory backOffice = (leader, takeSpare) -> new BackOffice(
                 new RunDriver(site.reactor(), leader, site.shard().id(), ledger.finance(), takeSpare),
-                new Verifier(site.reactor(), site.shard().id(), verifying));
+                new Verifier(site.reactor(), leader, site.shard().id(), verifying));
         return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint)
                 .with(
                         PartTag.RELEASES,

@@ -34,7 +34,7 @@ public final class ConsoleRoutes {
                 new Route("GET", "/v1/overview", Access.READ, new Overview(node, meters)::serve),
                 new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck),
                 new Route("GET", "/v1/stuck-transfers", Access.READ, lists::stuckTransfers),
-                new Route("GET", "/v1/recent-checkouts", Access.READ, lists::recent),
+                Route.searching("/v1/recent-checkouts", lists::recent),
                 new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false)),
                 new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))));
         routes.add(SettleRoute.ROUTE);

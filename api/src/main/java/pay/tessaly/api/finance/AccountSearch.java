@@ -18,8 +18,8 @@ import tools.jackson.core.JsonGenerator;
 /** One page of the sellers' balances, or of those that are below zero. It goes through the ledger shards' accounts in order. */
 public final class AccountSearch {
     public static final List<Route> ROUTES = List.of(
-            Route.listing("/v1/sellers", Ledgers.MAX_LIMIT, exchange -> new AccountSearch(exchange, false).step()),
-            Route.listing("/v1/debts", Ledgers.MAX_LIMIT, exchange -> new AccountSearch(exchange, true).step()));
+            Route.searching("/v1/sellers", exchange -> new AccountSearch(exchange, false).step()),
+            Route.searching("/v1/debts", exchange -> new AccountSearch(exchange, true).step()));
 
     /** After this long a page goes out as it is, even if it is empty. */
     private static final long PATIENCE_MS = 2000;

@@ -25,8 +25,8 @@ import tools.jackson.core.JsonGenerator;
 /** What a payout run would pay, and whom one didn't. */
 public final class RunReports {
     public static final List<Route> ROUTES = List.of(
-            new Route("GET", "/v1/payout-run-preview", Route.Access.READ, RunReports::preview),
-            new Route("GET", "/v1/payout-runs/{id}/unpaid", Route.Access.READ, UnpaidSellers::list));
+            Route.searching("/v1/payout-run-preview", RunReports::preview),
+            Route.searching("/v1/payout-runs/{id}/unpaid", UnpaidSellers::list));
 
     private RunReports() {}
 

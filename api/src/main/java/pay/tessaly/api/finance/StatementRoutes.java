@@ -25,7 +25,7 @@ public final class StatementRoutes {
             new Route("GET", "/v1/sellers/{seller}/balances", Access.READ, StatementRoutes::balances),
             Route.listing("/v1/sellers/{seller}/statement", Ledgers.MAX_LIMIT, StatementRoutes::statement),
             Route.listing("/v1/sellers/{seller}/payouts", Ledgers.MAX_LIMIT, StatementRoutes::payouts),
-            new Route("GET", "/v1/checkouts/{id}/entries", Access.READ, CheckoutEntries::serve));
+            Route.searching("/v1/checkouts/{id}/entries", CheckoutEntries::serve));
 
     private record Balance(String currency, Totals totals) {}
 

@@ -30,9 +30,9 @@ import pay.tessaly.money.statement.LedgerQuery;
 /** The calls that an index answers. */
 public final class SearchRoutes {
     public static final List<Route> ALL = List.of(
-            Route.listing("/v1/search/checkouts", OrderSearch.MAX_LIMIT, SearchRoutes::checkouts),
+            Route.searching("/v1/search/checkouts", SearchRoutes::checkouts),
             new Route("GET", "/v1/search/payouts", Route.Access.READ, SearchRoutes::payouts),
-            new Route("GET", "/v1/checkouts/{id}/refunds", Route.Access.READ, SearchRoutes::refunds));
+            Route.listing("/v1/checkouts/{id}/refunds", OrderSearch.MAX_LIMIT, SearchRoutes::refunds));
 
     /** An id is unique at its gateway, so this is more than there can be. */
     private static final int MAX_PAYOUTS_A_SHARD = 100;

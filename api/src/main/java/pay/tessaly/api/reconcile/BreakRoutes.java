@@ -22,7 +22,7 @@ public final class BreakRoutes {
     private static final String BREAKS = "/v1/reconciliation/breaks";
 
     public static final List<Route> ALL = List.of(
-            new Route("GET", BREAKS, Route.Access.READ, BreakRoutes::list),
+            Route.listing(BREAKS, Listing.MAX_LIMIT, BreakRoutes::list),
             new Route("GET", BREAKS + "/{id}", Route.Access.READ, exchange -> show(exchange, inPath(exchange), 0)),
             new Route(
                     "POST",

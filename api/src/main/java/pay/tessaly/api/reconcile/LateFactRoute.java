@@ -14,7 +14,7 @@ import tools.jackson.core.JsonGenerator;
 
 /** Lists the late facts that are booked. */
 public final class LateFactRoute {
-    public static final Route ROUTE = new Route("GET", "/v1/late-facts", Route.Access.READ, LateFactRoute::list);
+    public static final Route ROUTE = Route.listing("/v1/late-facts", Listing.MAX_LIMIT, LateFactRoute::list);
 
     private LateFactRoute() {}
 

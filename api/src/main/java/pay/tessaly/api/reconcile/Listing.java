@@ -31,7 +31,7 @@ record Listing<T>(
         Function<Decoder, T> reader,
         Function<T, String> id,
         BiConsumer<T, JsonGenerator> view) {
-    private static final int MAX_LIMIT = 1000;
+    static final int MAX_LIMIT = 1000;
     private static final int DEFAULT_LIMIT = 100;
 
     void answer(Exchange exchange) {

@@ -13,6 +13,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.RemoteReplica;
+import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Records;
 import pay.tessaly.cluster.store.Snapshot;
@@ -29,6 +30,10 @@ final class Verification {
     private static final int STEP_ITEMS = 1000;
 
     private static final long PAUSE_MS = 1;
+
+    /** The pause grows with the time that the shard's commits take, so a busy reactor gives a tenth of its time where an idle one gives half. */
+    private static final long BUSY_PAUSE_MS = 10;
+
     private static final long WAIT_MS = 20;
 
     /** The recomputed accounts take one part in this many of the heap, and so do the pending legs. */
@@ -52,6 +57,7 @@ final class Verification {
     private record Witness(String name, String hash) {}
 
     private final Reactor reactor;
+    private final Leader leader;
     private final Shard shard;
     private final Head earlier;
     private final Semaphore turn;
@@ -67,7 +73,8 @@ final class Verification {
     private boolean hasTurn;
     private boolean over;
 
-    Verification(Reactor reactor, int shard, Head earlier, Semaphore turn) {
+    Verification(Reactor reactor, Leader leader, int shard, Head earlier, Semaphore turn) {
+        this.leader = leader;
         this.turn = turn;
         this.reactor = reactor;
         this.shard = reactor.view().placement().shard(shard);
@@ -208,7 +215,7 @@ final class Verification {
 
     private void later(Runnable step) {
         if (!over) {
-            reactor.loop().schedule(PAUSE_MS, step);
+            reactor.loop().schedule(Math.clamp(leader.backlogMs() / 2, PAUSE_MS, BUSY_PAUSE_MS), step);
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
+import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.query.Head;
 import pay.tessaly.money.saga.Reply;
@@ -16,12 +17,14 @@ public final class Verifier {
     private static final int MAX_REMEMBERED = 16;
 
     private final Reactor reactor;
+    private final Leader leader;
     private final int shard;
     private final Semaphore turn;
     private final SequencedMap<List<Object>, Verification> byRequest = new LinkedHashMap<>();
 
     /** @param turn the node's one permit, so that its memory holds one shard's check at a time */
-    public Verifier(Reactor reactor, int shard, Semaphore turn) {
+    public Verifier(Reactor reactor, Leader leader, int shard, Semaphore turn) {
+        this.leader = leader;
         this.turn = turn;
         this.reactor = reactor;
         this.shard = shard;
@@ -35,7 +38,7 @@ public final class Verifier {
             if (byRequest.size() == MAX_REMEMBERED) {
                 byRequest.pollFirstEntry();
             }
-            verification = new Verification(reactor, shard, earlier, turn);
+            verification = new Verification(reactor, leader, shard, earlier, turn);
             byRequest.put(request, verification);
             verification.start();
         }
