@@ -102,6 +102,12 @@ public final class Decoder {
         return true;
     }
 
+    /** The next text, without a copy. */
+    public Text slice() {
+        int length = count();
+        return new Text(buffer, skip(length), length);
+    }
+
     public Decoder skipText() {
         skip(count());
         return this;
