@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -176,9 +177,19 @@ public final class FolderStore implements ObjectStore {
             try {
                 return io.run();
             } catch (IOException | UncheckedIOException failure) {
-                throw new IOException(
-                        Files.isDirectory(root) ? failure.toString() : "there is no folder " + root, failure);
+                throw new IOException(causeOf(failure), failure);
             }
         });
+    }
+
+    private String causeOf(Exception failure) {
+        if (!Files.isDirectory(root)) {
+            return "there is no folder " + root + "; is it mounted?";
+        }
+        return switch (failure) {
+            case NoSuchFileException _ -> root + " lacks a folder that it had before; is it mounted?";
+            case AccessDeniedException denied -> "this user has no permission for " + denied.getFile();
+            default -> failure.toString();
+        };
     }
 }

@@ -47,6 +47,21 @@ class FolderStoreTest {
     }
 
     @Test
+    void aWriteToAnEmptyMountPointNamesThatCause() throws IOException {
+        Path root = Files.createDirectory(folder.resolve("volume"));
+        ObjectStore store = new FolderStore(root);
+        store.put("log/1", new byte[1]).join();
+        Files.move(root, folder.resolve("unmounted"));
+        Files.createDirectory(root);
+
+        assertThatThrownBy(store.put("log/2", new byte[1])::join)
+                .cause()
+                .hasMessageEndingWith("is it mounted?")
+                .hasMessageNotContaining("Exception");
+        assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
     void aMissingFolderIsAnOutageAndNoEmptyStore() {
         ObjectStore store = new FolderStore(folder.resolve("unmounted"));
         for (CompletableFuture<?> call :
