@@ -3,7 +3,7 @@
 
 plant declined-still-refunded support checkout/Refunds 'refund.step().isDeclined()' false
 plant full-refund-leaves-some support checkout/Refunds 'part.leg, left, Allocation' 'part.leg, (left + 1) / 2, Allocation'
-plant old-record-found support search/Search '&& isLatest(item)' ''
+plant old-record-found support search/Search 'isLatest(item) ?' 'true ?'
 plant index-lag-hidden support search/Search 'step < CATCH_UP_STEPS' false 'indexer.behindBytes() == 0' true
 plant old-refunds-unshown support-upgrade-0.2 saga/Sagas 'item.position() < oldEnd' false
 plant return-is-not-indexed reconcile reconcile/PayoutBooks 'shard.index(fact.id(), key);' ''

@@ -14,6 +14,7 @@ import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.archive.control.CutPlan;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.backup.BarrierQuery;
@@ -81,8 +82,9 @@ public final class Server {
     private StateMachine stateMachine(Reactor reactor, Shard shard, ShardHistory history) {
         var feed = new ShardFeed(new References(reactor.view().placement().clusterName()));
         KeyAges keyAges = keyAges(reactor, shard);
-        var site = new ShardContext(reactor, shard, history, gateways.on(reactor), feed, keyAges, lastAnswers);
         ShardState state = ShardStates.create(reactor.view().placement(), shard, history);
+        var site = new ShardContext(reactor, shard, state.history(), gateways.on(reactor), feed, keyAges, lastAnswers);
+
         List<Settlements> settlements = gateways.feedsOn(reactor);
         Receiver.Factory webhooks =
                 (index, origin) -> new Guarded.Webhook(receivers.open(index, origin), reactor.bulkhead());
@@ -91,13 +93,15 @@ public final class Server {
         return new ShardMachine(
                 state,
                 keyAges,
+                ShardStates::evictable,
                 leader -> new ShardLeader(
                         shard.id(),
                         state,
                         leader,
                         duties,
                         floor,
-                        () -> reactor.view().placement().featureLevel()));
+                        () -> reactor.view().placement().featureLevel(),
+                        () -> Tiering.isUsed(reactor.view().newest())));
     }
 
     /** A ledger shard's calls are payouts, which are always looked up first, so its replicas ask nothing. */

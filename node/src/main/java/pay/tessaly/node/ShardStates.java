@@ -1,9 +1,11 @@
 package pay.tessaly.node;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.events.DeliveryPositions;
 import pay.tessaly.backoffice.reconcile.ReconciliationPart;
 import pay.tessaly.backoffice.search.StoredRuns;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -11,13 +13,17 @@ import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitState;
 import pay.tessaly.money.checkout.LaterSearches;
+import pay.tessaly.money.checkout.OldRecords;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.part.AuditLog;
+import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.reconcile.CheckoutBooks;
 import pay.tessaly.money.reconcile.ReconciledSagas;
+import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Ownership;
 
@@ -26,17 +32,19 @@ public final class ShardStates {
     private ShardStates() {}
 
     /** The empty state of a checkout or ledger shard. It needs no running node. */
-    public static ShardState create(Placement placement, Shard shard, ShardHistory history) {
+    public static ShardState create(Placement placement, Shard shard, ShardHistory stored) {
+        var history = new EnclosingHistory(stored);
         int ledgerShards = placement.shards(ShardKinds.LEDGER).size();
         if (shard.kind().equals(ShardKinds.LEDGER)) {
-            return ofLedger(shard, history, ledgerShards);
+            return ofLedger(shard, stored, ledgerShards);
         }
         Split origin = placement.splits().thatMade(shard.id());
         return ofCheckouts(
                 shard, history, ledgerShards, origin == null ? new Ownership() : new Ownership(origin.slice()));
     }
 
-    private static ShardState ofCheckouts(Shard shard, ShardHistory history, int ledgerShards, Ownership ownership) {
+    private static ShardState ofCheckouts(
+            Shard shard, EnclosingHistory history, int ledgerShards, Ownership ownership) {
         Effects effects = new Effects();
         var checkouts =
                 ReconciledSagas.ofCheckouts(shard.id(), shard.index(), history, ledgerShards, ownership, effects);
@@ -49,7 +57,7 @@ public final class ShardStates {
                 new AuditLog(history),
                 new StoredRuns(history),
                 new LaterSearches(history, ownership));
-        return new ShardState(SplitState.addTo(parts, history, orchestrator), ownership, effects);
+        return new ShardState(SplitState.addTo(parts, history, orchestrator), history, ownership, effects);
     }
 
     private static ShardState ofLedger(Shard shard, ShardHistory history, int ledgerShards) {
@@ -61,6 +69,16 @@ public final class ShardStates {
                 new ReconciliationPart(ledger.reconciliation()),
                 new DeliveryPositions(),
                 new AuditLog(history));
-        return new ShardState(parts, Ownership.WHOLE, effects);
+        return new ShardState(parts, new EnclosingHistory(history), Ownership.WHOLE, effects);
+    }
+
+    /** Null for a ledger shard, and while an earlier release's bookings are being mended, which reads everything. */
+    public static ShardHistory.@Nullable Evictable evictable(ShardState state) {
+        Reconciliation reconciliation = state.part(ReconciliationPart.class).state();
+        return reconciliation.books() instanceof CheckoutBooks books
+                        && !reconciliation.needsMending()
+                        && state.level().atLeast(FeatureLevel.V0_5)
+                ? OldRecords.of(books.shard())
+                : null;
     }
 }

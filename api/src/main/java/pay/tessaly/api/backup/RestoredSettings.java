@@ -8,6 +8,7 @@ import pay.tessaly.api.RestorePoint;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.backoffice.events.WebhookSuspension;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.backup.Manifest;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.metrics.LastBackup;
@@ -25,6 +26,10 @@ public final class RestoredSettings {
         Placement old = backup.placement();
         Map<String, String> settings = forRecovery(old, backup.takenAtMs());
         settings.put(LastBackup.SETTING, Long.toString(backup.takenAtMs()));
+        if (Tiering.isUsed(old)) {
+            // A backup has the whole history.
+            settings.putAll(Map.of(Tiering.KEEP_LOCAL, "", Tiering.EARLIER_STORES, ""));
+        }
         Map<Integer, Long> ends = new HashMap<>();
         backup.parts().forEach(part -> ends.put(part.shard(), part.taken().historyEnd()));
         new RestorePoint(old.clusterId(), backup.takenAtMs(), ends).addTo(old, settings);

@@ -18,19 +18,22 @@ import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.StandbySetting;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.json.Json;
 import tools.jackson.core.JsonGenerator;
 
-/** Turning the archive on, choosing whether to wait for it, and looking at it. */
+/** Turning the archive on, choosing whether to wait for it and how much history stays local, and looking at it. */
 record ArchiveRoutes(ArchiveControl archive) {
     private static final String PATH = "/v1/cluster/archive";
     private static final int MAX_URL_CHARS = 1024;
+    private static final long MAX_KEPT_BYTES = 1_000_000_000_000_000L;
 
     List<Route> routes() {
         return List.of(
                 new Route("GET", PATH, Route.Access.READ, this::show),
                 new Route("PUT", PATH, Route.Access.ADMIN, this::enable),
-                new Route("DELETE", PATH, Route.Access.ADMIN, this::cancel));
+                new Route("DELETE", PATH, Route.Access.ADMIN, this::cancel),
+                new Route("PUT", PATH + "/keep-local", Route.Access.ADMIN, this::keepLocal));
     }
 
     private void enable(Exchange exchange) {
@@ -68,7 +71,7 @@ record ArchiveRoutes(ArchiveControl archive) {
                                     ArchiveSetting.NAME,
                                     placement -> isDone.test(placement)
                                             ? Map.of()
-                                            : change(archive.newEpoch(placement, url, waits)),
+                                            : Tiering.replacing(placement, archive.newEpoch(placement, url, waits)),
                                     () -> leave(old, exchange));
                 }));
     }
@@ -133,9 +136,35 @@ record ArchiveRoutes(ArchiveControl archive) {
                                         "archive_in_use",
                                         "an archive that passes for complete can't be turned off; let `tpay archive trail` finish first");
                             }
+                            if (setting != null && Tiering.isUsed(placement)) {
+                                throw new Problem(
+                                        409,
+                                        "archive_in_use",
+                                        "old history may be only in the archive, so it can't be turned off; `tpay archive enable --replace` moves it to another store");
+                            }
                             return setting == null ? Map.of() : change(setting.at(Stage.OFF));
                         },
                         () -> show(exchange));
+    }
+
+    private void keepLocal(Exchange exchange) {
+        long bytes = exchange.body(Set.of("bytes")).whole("bytes", 0, MAX_KEPT_BYTES, Tiering.KEEP_ALL);
+        exchange.requireLevel(FeatureLevel.V0_5);
+        new DirectoryWrites(exchange)
+                .revise(ArchiveSetting.NAME, placement -> keeping(placement, bytes), () -> show(exchange));
+    }
+
+    private static Map<String, String> keeping(Placement placement, long bytes) {
+        if (bytes == Tiering.KEEP_ALL && !Tiering.isUsed(placement)) {
+            return Map.of();
+        }
+        if (ArchiveSetting.of(placement) == null) {
+            throw new Problem(
+                    409,
+                    "no_archive",
+                    "old history can leave the disks only for an archive; run `tpay archive enable` first");
+        }
+        return Map.of(Tiering.KEEP_LOCAL, Long.toString(bytes));
     }
 
     private static Map<String, String> change(ArchiveSetting setting) {
@@ -143,10 +172,11 @@ record ArchiveRoutes(ArchiveControl archive) {
     }
 
     private void show(Exchange exchange) {
-        archive.status(status -> exchange.resume(() -> exchange.json(200, json -> show(status, json))));
+        archive.status(status ->
+                exchange.resume(() -> exchange.json(200, json -> show(status, exchange.placement(), json))));
     }
 
-    private static void show(@Nullable ArchiveStatus status, JsonGenerator json) {
+    private static void show(@Nullable ArchiveStatus status, Placement placement, JsonGenerator json) {
         Stage stage = status == null ? Stage.OFF : status.setting().stage();
         json.writeStringProperty("state", Json.name(stage == Stage.CLOSED ? Stage.CLOSING : stage));
         if (status != null) {
@@ -154,8 +184,12 @@ record ArchiveRoutes(ArchiveControl archive) {
                     .writeBooleanProperty("wait", !stage.trails())
                     .writeNumberProperty("lag_ms", status.lagMs())
                     .writeNumberProperty("history_left_bytes", status.historyLeft())
+                    .writeNumberProperty("evicted_bytes", status.evicted())
                     .writePOJOProperty("shards_left", status.shardsLeft())
                     .writePOJOProperty("nodes_left", status.nodesLeft());
+            if (Tiering.keepLocalBytes(placement) != Tiering.KEEP_ALL) {
+                json.writeNumberProperty("keep_local_bytes", Tiering.keepLocalBytes(placement));
+            }
             Json.objects(
                     json,
                     "problems",

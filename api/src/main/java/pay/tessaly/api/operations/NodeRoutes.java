@@ -8,6 +8,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.Exposition;
 import pay.tessaly.engine.metrics.Metric;
@@ -60,6 +61,10 @@ public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
     }
 
     private void addArchive(Loop loop, Readings readings) {
+        if (node.view().hasPlacement() && Tiering.isUsed(node.view().newest())) {
+            readings.add(Metric.HISTORY_FETCHES, node.segments().succeeded(), "succeeded");
+            readings.add(Metric.HISTORY_FETCHES, node.segments().failed(), "failed");
+        }
         Uplink uplink = node.archive().uplink(loop);
         if (uplink != null) {
             readings.add(Metric.ARCHIVE_ON, uplink.setting().stage().protects() ? 1 : 0);

@@ -46,7 +46,13 @@ calls:
   DELETE /v1/cluster/archive:
     operationId: cancelArchive
     summary: Give up turning the archive on
-    description: One that is `on` gets 409 `archive_in_use`.
+    description: One that is `on`, or that old history may have left the disks for, gets 409 `archive_in_use`.
+    answers: {200: Archive}
+  PUT /v1/cluster/archive/keep-local:
+    operationId: setKeepLocal
+    summary: Let old checkouts leave the local disks
+    description: The archive's store then has their only copy. Without an archive it gets 409 `no_archive`.
+    body: KeepLocalRequest
     answers: {200: Archive}
   PUT /v1/cluster/leader-zone:
     operationId: setLeaderZone
@@ -344,6 +350,10 @@ schemas:
       url: {type: string, minLength: 1, maxLength: 1024, description: '`s3://BUCKET/PREFIX?endpoint=URL&region=REGION`, or the full path of a folder that all nodes share.'}
       replace: {type: boolean, description: Give up the archive that the cluster has. Nothing protects it until the new one is on.}
       wait: {type: boolean, description: 'If false, a restore loses what the store lacks, which is everything since it failed. The default is no change, or true for a first archive.'}
+  KeepLocalRequest:
+    type: object
+    properties:
+      bytes: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000, description: 'How much of each checkout shard''s newest history stays whole. Without it nothing more leaves, and nothing comes back.'}
   Archive:
     type: object
     required: [state]
@@ -356,6 +366,8 @@ schemas:
       wait: {type: boolean, description: Whether payments are meant to wait for it.}
       lag_ms: {type: integer, minimum: 0, description: 'How long the oldest entry has waited, or the store has been silent. If nothing waits, how much a restore would lose.'}
       history_left_bytes: {type: integer, minimum: 0, description: Old history that is still to be uploaded.}
+      keep_local_bytes: {type: integer, format: int64, minimum: 0, description: Absent if no history is to leave the local disks.}
+      evicted_bytes: {type: integer, format: int64, minimum: 0, description: 'How much history the checkout shards have evicted, counted once for each shard.'}
       shards_left: {type: array, items: {type: integer}, description: Shards that have no leader or whose leader has yet to catch the archive up.}
       nodes_left: {type: array, items: {$ref: Id}, description: Members that are down or have yet to hear of this state.}
       problems: {type: array, items: {$ref: ArchiveProblem}}

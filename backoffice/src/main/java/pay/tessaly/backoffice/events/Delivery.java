@@ -9,11 +9,13 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
@@ -130,8 +132,8 @@ public final class Delivery {
             problem = "its secret was saved under another TPAY_CLUSTER_SECRET; add the webhook again";
             return;
         }
-        boolean more = unsentNew.isEmpty() && takeNew();
-        more |= unsentBacklog.isEmpty() && takeRetries();
+        boolean more = unsentNew.isEmpty() && onceFetched(this::takeNew);
+        more |= unsentBacklog.isEmpty() && onceFetched(this::takeRetries);
         for (int turn = 0; turn < turns.size(); ) {
             Queue<Attempt> unsent = turns.get(turn);
             if (unsent.isEmpty() || !window.hasRoom(unsent.element().isRetry())) {
@@ -143,6 +145,15 @@ public final class Delivery {
         }
         if (more) {
             proceedSoon();
+        }
+    }
+
+    /** Evicted events are taken at a later tick. */
+    private static boolean onceFetched(BooleanSupplier taking) {
+        try {
+            return taking.getAsBoolean();
+        } catch (Evicted _) {
+            return false;
         }
     }
 
@@ -191,9 +202,13 @@ public final class Delivery {
             retryDueMs = loop.nowMs() + Pauses.afterMs(restsInARow++);
             return false;
         }
-        long reached = take(span, Lane.BACKLOG);
-        if (reached >= 0 && reached < Math.min(span.until(), history.end())) {
-            backlog.add(new Backlog.Span(reached, span.until()));
+        long reached = span.from();
+        try {
+            reached = take(span, Lane.BACKLOG);
+        } finally {
+            if (reached >= 0 && reached < Math.min(span.until(), history.end())) {
+                backlog.add(new Backlog.Span(reached, span.until()));
+            }
         }
         retryFrom = Math.max(span.from() + 1, reached);
         return true;
@@ -306,7 +321,7 @@ public final class Delivery {
 
     /** Called about once a second. */
     void sampleLag() {
-        lag.note(loop.wallMs(), position().acknowledged());
+        var _ = Evicted.interrupts(() -> lag.note(loop.wallMs(), position().acknowledged()));
     }
 
     long lagMs() {

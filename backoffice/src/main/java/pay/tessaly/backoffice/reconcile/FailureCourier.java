@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
@@ -27,7 +28,7 @@ import pay.tessaly.money.saga.OperationRef;
  * <p>A backup takes their images at different moments. So while it holds this shard, nothing is saved here that rests on the other's
  * state: no notice is taken, and nothing counts as delivered. A ledger shard needs no hold, as its image comes before any of theirs.
  */
-final class FailureCourier implements Matching.OtherShards {
+final class FailureCourier implements OtherShards {
     private static final long PAUSE_MS = 1000;
 
     private final Reactor reactor;
@@ -88,8 +89,11 @@ final class FailureCourier implements Matching.OtherShards {
                     .filter(notice -> !deliver(
                             notice, ShardKinds.CHECKOUT, notice.failure().id()))
                     .toList();
-            if (untold.isEmpty() && hasResumed) {
-                propose.accept(new ReconcileCommand.Told(factsRead));
+            if (untold.isEmpty()
+                    && hasResumed
+                    && Evicted.interrupts(() -> propose.accept(new ReconcileCommand.Told(factsRead)))) {
+                factsRead = -1;
+                dueMs = reactor.loop().nowMs() + PAUSE_MS;
             }
         }
     }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
@@ -67,15 +68,6 @@ final class Matching {
 
     /** A round that has booked so many fees and transfers waits while the outbox has so many entries. Checkouts need the rest of it. */
     private static final int MANY_ENTRIES = 4000;
-
-    /** A failure's row also comes to the shard of its id, which needn't be the one that books it. */
-    interface OtherShards {
-        /** Whether the operation is of this shard's kind and range. Within that, its own log says what it owns. */
-        boolean isInRange(OperationRef ref);
-
-        /** Hands a failure to the shard that books it. Call it until it returns that this is done. */
-        boolean forward(ReconcileCommand.TakeBack failure);
-    }
 
     private final ShardHistory history;
     private final Books books;
@@ -210,7 +202,7 @@ final class Matching {
             startRound(nowMs);
         }
         for (int left = STRAGGLERS_PER_TURN; left > 0 && canJudge(); left--, leftInRound--) {
-            rows.judgeNext(straggler -> judge(straggler, nowMs));
+            rows.judgeNext(straggler -> judgeOnceFetched(straggler, nowMs));
         }
         ticker.endTurn();
         if (leftInRound == 0) {
@@ -288,6 +280,15 @@ final class Matching {
     /** When every feed was last read to its end. */
     private long completeMs() {
         return cursors.stream().mapToLong(cursor -> cursor.completeMs).min().orElseThrow();
+    }
+
+    private boolean judgeOnceFetched(WaitingRows.Straggler straggler, long nowMs) {
+        try {
+            return judge(straggler, nowMs);
+        } catch (Evicted _) {
+            leaveOpen(straggler);
+            return false;
+        }
     }
 
     /** Returns whether the row is dealt with. Otherwise it is in flight, and waits on. */
@@ -535,6 +536,10 @@ final class Matching {
 
     boolean hasScannedAll() {
         return records.scanned() == history.end();
+    }
+
+    List<Difference> findings() {
+        return found;
     }
 
     boolean hasFindings() {

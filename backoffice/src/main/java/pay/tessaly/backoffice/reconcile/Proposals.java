@@ -24,10 +24,10 @@ final class Proposals {
     }
 
     void propose(ReconcileCommand command, int rowsInIt) {
+        leader.accept(command);
         forgetApplied();
         rowsOfEach.add(rowsInIt);
         rows += rowsInIt;
-        leader.accept(command);
     }
 
     boolean hasRoom() {

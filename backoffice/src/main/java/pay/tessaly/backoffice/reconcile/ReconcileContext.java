@@ -2,7 +2,6 @@ package pay.tessaly.backoffice.reconcile;
 
 import java.util.List;
 import java.util.concurrent.Executor;
-import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -11,6 +10,7 @@ import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.part.Duty;
+import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.reconcile.Reconciliation;
 
 /**
@@ -23,7 +23,7 @@ import pay.tessaly.money.reconcile.Reconciliation;
 public record ReconcileContext(
         Reactor reactor,
         Shard shard,
-        ShardHistory history,
+        EnclosingHistory history,
         Reconciliation state,
         List<Settlements> feeds,
         ShardFeed shardFeed,

@@ -8,9 +8,11 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.legacy.Mending;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
@@ -32,6 +34,7 @@ import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Breaks;
+import pay.tessaly.money.reconcile.CheckoutsRead;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
@@ -280,7 +283,9 @@ final class Reconciler implements Duty {
                 // One batch of entries at a time, so that a flood of breaks can't fill the outbox.
                 ? !state.books().owes(entry -> entry.kind().isAboutBreak())
                 : matching.hasChanged() && nowMs >= committedAtMs + everyMs;
-        if (due && matching.canAdvance()) {
+        if (due
+                && matching.canAdvance()
+                && !Evicted.interrupts(() -> enclose(new CheckoutsRead(state).byAdvance(matching.findings())))) {
             committedAtMs = nowMs;
             proposedUpToMs = matching.judgedUpToMs();
             proposedAdvances++;
@@ -288,13 +293,27 @@ final class Reconciler implements Duty {
         }
     }
 
+    /** @throws Evicted if it needs a checkout that has yet to be fetched. Nothing is proposed then */
     private void propose(ReconcileCommand command) {
-        leader.propose(PartTag.RECONCILIATION.address(command));
+        enclose(new CheckoutsRead(state).by(command));
+        leader.propose(context.history().around(PartTag.RECONCILIATION.address(command)));
+    }
+
+    private void enclose(Stream<String> checkouts) {
+        if (context.history().encloses()) {
+            context.history().startCommand();
+            checkouts.forEach(context.history()::enclose);
+        }
     }
 
     @Override
-    public Decision admit(Decoder command) {
-        return Decision.commitUnless(screen(ReconcileCommand.read(command)));
+    public Decision admit(Decoder in) {
+        ReconcileCommand command = ReconcileCommand.read(in);
+        Answer refusal = screen(command);
+        if (refusal == null) {
+            enclose(new CheckoutsRead(state).by(command));
+        }
+        return Decision.commitUnless(refusal);
     }
 
     private @Nullable Answer screen(ReconcileCommand command) {

@@ -7,9 +7,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.CopiedPositions;
@@ -45,9 +45,10 @@ final class WaitingRecords {
 
     /** Scans a few records. Returns whether more are ready. */
     boolean scan(Rows rows) {
-        if (!canScan()) {
-            return false;
-        }
+        return canScan() && !Evicted.interrupts(() -> scanSome(rows)) && canScan();
+    }
+
+    private void scanSome(Rows rows) {
         int[] left = {RECORDS_PER_TURN};
         long end = history.end();
         boolean valid = history.scan(scanned, item -> {
@@ -66,7 +67,6 @@ final class WaitingRecords {
         if (left[0] > 0) {
             scanned = end;
         }
-        return canScan();
     }
 
     private boolean canScan() {
@@ -118,12 +118,9 @@ final class WaitingRecords {
         for (var each = positionByKey.long2LongEntrySet().fastIterator(); each.hasNext(); ) {
             Long2LongMap.Entry waiting = each.next();
             long key = waiting.getLongKey();
-            if (waiting.getLongValue() < provenBefore && taken.size() < limit) {
-                Predicate<Booked> hasKey = booked -> MatchKeys.isOf(booked.movement(), key);
-                taken.add(Booked.allOf(history.read(waiting.getLongValue())).stream()
-                        .filter(hasKey)
-                        .findFirst()
-                        .orElseThrow());
+            if (waiting.getLongValue() < provenBefore
+                    && taken.size() < limit
+                    && !Evicted.interrupts(() -> take(key, waiting.getLongValue(), taken))) {
                 each.remove();
             } else {
                 firstWaiting = Math.min(firstWaiting, waiting.getLongValue());
@@ -133,6 +130,16 @@ final class WaitingRecords {
             judgedUpToMs = marks.remove().atMs;
         }
         return taken;
+    }
+
+    private void take(long key, long position, List<Booked> taken) {
+        Booked operation = Booked.allOf(history.read(position)).stream()
+                .filter(booked -> MatchKeys.isOf(booked.movement(), key))
+                .findFirst()
+                .orElseThrow();
+        if (isOwn(operation)) {
+            taken.add(operation);
+        }
     }
 
     /** Every record from before this time is matched or given up. */
@@ -151,10 +158,17 @@ final class WaitingRecords {
         for (int left = in.count(); left > 0; left--) {
             long key = in.number();
             long position = scanned - in.number();
-            if (keys.books().ownership().isWhole()
-                    || Booked.allOf(history.read(position)).stream().allMatch(this::isOwn)) {
+            if (keys.books().ownership().isWhole() || mayBeOwn(position)) {
                 positionByKey.put(key, position);
             }
+        }
+    }
+
+    private boolean mayBeOwn(long position) {
+        try {
+            return Booked.allOf(history.read(position)).stream().allMatch(this::isOwn);
+        } catch (Evicted _) {
+            return true;
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Refund;
@@ -66,7 +67,11 @@ final class Indexer {
             sendPiece(stretches.getFirst());
             return true;
         }
-        return behindBytes() >= Math.min(STEP_BYTES, stretchBytes) && scan();
+        try {
+            return behindBytes() >= Math.min(STEP_BYTES, stretchBytes) && scan();
+        } catch (Evicted _) {
+            return false;
+        }
     }
 
     private void forgetStored() {

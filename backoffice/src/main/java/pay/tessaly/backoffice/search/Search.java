@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Checkout;
@@ -41,6 +42,10 @@ final class Search {
     private final SearchQuery query;
     private final Term term;
     private final List<Hits.Hit> hits = new ArrayList<>();
+
+    /** It goes on past these, so that they are all fetched at once. */
+    private final List<Evicted> unfetched = new ArrayList<>();
+
     private int runs;
     private int records;
 
@@ -61,6 +66,9 @@ final class Search {
         }
         boolean skipsOpen = term.field() != Term.Field.REFUNDS_OF && shard.openCheckoutCount() > MAX_OPEN_CHECKOUTS;
         boolean isOver = (skipsOpen || visitMemory()) && visitUnstored(indexer) && visitRuns(stored);
+        if (!unfetched.isEmpty()) {
+            throw unfetched.getFirst();
+        }
         return new Hits(hits, isOver ? Hits.END : next, !skipsOpen && indexer.behindBytes() == 0);
     }
 
@@ -124,14 +132,18 @@ final class Search {
         if (position >= next) {
             return true;
         }
-        if (hits.size() >= query.limit() || ++records > MAX_RECORDS) {
+        if (hits.size() + unfetched.size() >= query.limit() || ++records > MAX_RECORDS) {
             return false;
         }
         next = position;
         ShardHistory.Item item = history.read(position);
-        Encodable subject = requireNonNull(Term.subjectOf(item));
-        if (term.isIn(subject) && isLatest(item)) {
-            add(position, subject);
+        try {
+            Encodable subject = isLatest(item) ? requireNonNull(Term.subjectOf(item)) : null;
+            if (subject != null && term.isIn(subject)) {
+                add(position, subject);
+            }
+        } catch (Evicted likelyHit) {
+            unfetched.add(likelyHit);
         }
         return true;
     }

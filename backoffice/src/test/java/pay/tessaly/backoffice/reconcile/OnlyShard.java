@@ -4,7 +4,7 @@ import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.OperationRef;
 
 /** For a test whose one shard has every operation. */
-final class OnlyShard implements Matching.OtherShards {
+final class OnlyShard implements OtherShards {
     @Override
     public boolean isInRange(OperationRef ref) {
         return true;

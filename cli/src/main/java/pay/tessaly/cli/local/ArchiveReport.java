@@ -2,6 +2,7 @@ package pay.tessaly.cli.local;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -51,6 +52,21 @@ public record ArchiveReport(JsonNode json) {
         };
     }
 
+    /** A further line, if history leaves the local disks or has left them. */
+    public String tiering() {
+        long evicted = json.path("evicted_bytes").asLong(0);
+        String left = megabytes(evicted) + " of history have left the local disks.";
+        if (json.has("keep_local_bytes")) {
+            return "\nEach checkout shard keeps its newest "
+                    + megabytes(json.path("keep_local_bytes").asLong()) + ". " + left;
+        }
+        return evicted == 0 ? "" : "\n" + left + " No more will.";
+    }
+
+    private static String megabytes(long bytes) {
+        return String.format(Locale.ROOT, "%,d MB", bytes / 1_000_000);
+    }
+
     private String stillAwaited() {
         long megabytes = json.path("history_left_bytes").asLong() / 1_000_000;
         if (megabytes > 0) {
@@ -71,7 +87,7 @@ public record ArchiveReport(JsonNode json) {
 
     /** The summary, and each node's problem. */
     public List<String> lines() {
-        List<String> lines = new ArrayList<>(List.of(summary()));
+        List<String> lines = new ArrayList<>(List.of(summary() + tiering()));
         json.path("problems")
                 .forEach(problem -> lines.add("Node %s can't use it: %s"
                         .formatted(

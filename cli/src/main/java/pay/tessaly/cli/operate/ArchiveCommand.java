@@ -57,13 +57,33 @@ public final class ArchiveCommand extends RemoteCommand {
         return say(enabling().setWaiting(true));
     }
 
+    @Command(
+            name = "keep-local",
+            description = {
+                "Let old checkouts leave the nodes' disks. The store then has their only copy, and the archive can't be turned off.",
+                "They can still be read, repeated, refunded and charged back."
+            })
+    int keepLocal(
+            @Parameters(
+                            paramLabel = "SIZE",
+                            converter = KeptSize.Converter.class,
+                            description =
+                                    "How much of each checkout shard's newest history stays, such as 20GB. With all, nothing more leaves.")
+                    KeptSize size)
+            throws InterruptedException {
+        String body =
+                size.bytes().isEmpty() ? "{}" : "{\"bytes\": " + size.bytes().getAsLong() + '}';
+        return say(new ArchiveReport(
+                remote().send("PUT", ArchiveReport.PATH + "/keep-local", body).json()));
+    }
+
     private ArchiveEnabling enabling() {
         return new ArchiveEnabling(
                 (method, path, json) -> remote().send(method, path, json).json(), System.err::println);
     }
 
     private int say(ArchiveReport report) {
-        output.say(report.json(), report.summary());
+        output.say(report.json(), report.summary() + report.tiering());
         return 0;
     }
 

@@ -100,12 +100,7 @@ final class Export {
 
     private Answer refusalOfRecords() {
         String storeFault = store.cold().lastFailure();
-        return storeFault.isEmpty() ? Answer.unavailable("no record starts there") : refusalFor(storeFault);
-    }
-
-    /** The answer to any call that needs an evicted record, which couldn't be fetched. */
-    static Answer refusalFor(String storeFault) {
-        return Answer.unavailable("this needs old history from the archive's store, but " + storeFault);
+        return storeFault.isEmpty() ? Answer.unavailable("no record starts there") : FetchWait.refusal(storeFault);
     }
 
     private void serve(int type, Decoder request, StateMachine stateMachine, Consumer<Answer> reply) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.Bulkhead;
@@ -163,24 +164,35 @@ final class ProposalBatcher implements Leader {
     private void decideAll() {
         while (!ended && !undecided.isEmpty()) {
             Write write = undecided.remove();
-            serve("a command", write.reply, () -> decide(write));
+            serve(
+                    "a command",
+                    write.reply,
+                    () -> decide(write),
+                    () -> decide(new Write(write.command, write.reply, loop.nowMs())),
+                    null);
         }
     }
 
-    private void serve(String what, Consumer<Answer> reply, Runnable request) {
-        if (failed) {
+    /** @param again is run in its place once an evicted record that it needs has been fetched */
+    private void serve(
+            String what, Consumer<Answer> reply, Runnable request, Runnable again, @Nullable FetchWait wait) {
+        if (failed || (ended && wait != null)) {
             reply.accept(new Answer.NotLeader(Shard.NO_REPLICA_ID));
-        } else if (!bulkhead.survives(shard, () -> dropIfMalformed(what, request))) {
+        } else if (!bulkhead.survives(shard, () -> attempt(what, reply, request, again, wait))) {
             requestFailed = true;
             reply.accept(BUG);
         }
     }
 
-    private static void dropIfMalformed(String what, Runnable request) {
+    private void attempt(
+            String what, Consumer<Answer> reply, Runnable request, Runnable again, @Nullable FetchWait begun) {
         try {
             request.run();
         } catch (MalformedException wrong) {
             Malformed.dropped(what, wrong);
+        } catch (Evicted evicted) {
+            FetchWait wait = begun != null ? begun : new FetchWait(loop, reply);
+            wait.await(evicted, () -> guard.execute(() -> serve(what, reply, again, again, wait)));
         }
     }
 
@@ -362,7 +374,8 @@ final class ProposalBatcher implements Leader {
         List<Read> due = List.copyOf(round.reads);
         round.reads.clear();
         for (Read read : due) {
-            serve("a query", read.reply, () -> leaderRole.read(read.query, read.reply));
+            Runnable query = () -> leaderRole.read(read.query.fork(), read.reply);
+            serve("a query", read.reply, query, query, null);
         }
     }
 

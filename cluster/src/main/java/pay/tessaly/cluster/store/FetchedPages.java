@@ -16,13 +16,13 @@ import pay.tessaly.cluster.host.StoreException;
 
 /** Fetches one replica's evicted records, and keeps them for the short time in which their readers come back. It is used on the replica's loop. */
 final class FetchedPages implements EvictedRecords.Pages {
-    private static final int MAX_KEPT_PAGES = 256;
-    private static final int MAX_FETCHES = 128;
+    private static final int MAX_KEPT_BYTES = 16 << 20;
+    private static final int MAX_FETCHES = 200;
     private static final int MAX_WAITING_REQUESTS = 10_000;
     private static final long KEEP_UNUSED_MS = 10_000;
 
-    /** A caller then hears that the store is at fault, before its own patience ends. */
-    private static final long PATIENCE_MS = 1500;
+    /** A backup then hears that the store is at fault, before its own patience ends. */
+    private static final long PATIENCE_MS = 3000;
 
     /** A large fetch is given as much longer as it takes at 1 MB a second. */
     private static final int BYTES_PER_MS = 1000;
@@ -53,6 +53,7 @@ final class FetchedPages implements EvictedRecords.Pages {
     /** By where the first page of each starts. */
     private final Map<Long, Fetch> fetches = new HashMap<>();
 
+    private int keptBytes;
     private int waitingRequests;
     private long usedMs;
 
@@ -95,12 +96,10 @@ final class FetchedPages implements EvictedRecords.Pages {
                 pages,
                 records -> {
                     end.run();
-                    pages.forEach(page -> kept.putAndMoveToLast(
-                            page.from(),
-                            Arrays.copyOfRange(records, (int) (page.from() - from), (int) (page.to() - from))));
-                    while (kept.size() > MAX_KEPT_PAGES) {
-                        kept.removeFirst();
-                    }
+                    pages.forEach(page ->
+                            keep(page.from(), Arrays.copyOfRange(records, (int) (page.from() - from), (int)
+                                    (page.to() - from))));
+
                     fetch.onArrival.forEach(Runnable::run);
                 },
                 why -> {
@@ -108,6 +107,13 @@ final class FetchedPages implements EvictedRecords.Pages {
                     fetch.onFailure.forEach(failed -> failed.accept(why));
                 });
         return fetch;
+    }
+
+    private void keep(long from, byte[] records) {
+        keptBytes += kept.putAndMoveToLast(from, records) == null ? records.length : 0;
+        while (keptBytes > MAX_KEPT_BYTES) {
+            keptBytes -= kept.removeFirst().length;
+        }
     }
 
     /** The records that some pages in a row stand for. They are checked, and not kept. */
@@ -150,6 +156,7 @@ final class FetchedPages implements EvictedRecords.Pages {
     void tick() {
         if (!kept.isEmpty() && loop.nowMs() - usedMs > KEEP_UNUSED_MS) {
             kept.clear();
+            keptBytes = 0;
         }
     }
 }

@@ -135,6 +135,9 @@ public final class CheckoutLeader extends SagaLeader {
         if (elsewhere != null) {
             return new Decision.AnswerNow(elsewhere);
         }
+        if (!(command instanceof CheckoutCommand.Submit)) {
+            context.history().enclose(Subjects.of(command));
+        }
         if (command instanceof CheckoutCommand.Settle(Outcome outcome) && Callback.isNext(in)) {
             return take(Callback.read(outcome, in));
         }
@@ -154,6 +157,7 @@ public final class CheckoutLeader extends SagaLeader {
     /** The leader searches for the id, so that the other replicas needn't. */
     private Decision admitCheckout(CheckoutCommand.Submit submit) {
         if (orchestrator.find(submit.id()) != null) {
+            context.history().enclose(submit.id());
             return Decision.COMMIT;
         }
         OrderPlacement.Choice choice = placement.admit(submit.id(), submit.order(), orchestrator.level());

@@ -1,5 +1,7 @@
 package pay.tessaly.engine.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -27,8 +29,8 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
                     String id = parked.key();
                     if (found.isEmpty()
                             && shard.ownership().owns(id)
-                            && isHere(Checkout.read(id, parked.value()))
-                            && shard.isOpen(id)) {
+                            && shard.isOpen(id)
+                            && isHere(requireNonNull(shard.find(id)))) {
                         found.add(id);
                     }
                 })

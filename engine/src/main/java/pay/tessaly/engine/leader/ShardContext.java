@@ -1,13 +1,13 @@
 package pay.tessaly.engine.leader;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.KeyAges;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.money.part.EnclosingHistory;
 
 /**
  * Where one replica of a shard runs.
@@ -17,7 +17,7 @@ import pay.tessaly.engine.metrics.Meters;
 public record ShardContext(
         Reactor reactor,
         Shard shard,
-        ShardHistory history,
+        EnclosingHistory history,
         Gateways gateways,
         ShardFeed feed,
         KeyAges keyAges,

@@ -58,7 +58,8 @@ public enum Metric {
     ARCHIVE_LAG(
             Type.AGE, "How long the oldest entry has waited for the archive's store, or the store has been silent."),
     GATEWAY_UNHEALTHY(Type.SHARED, "1 while this node passes over a gateway that isn't retired.", "gateway"),
-    GATEWAY_FAILOVERS(Type.COUNTER, "Authorizations in doubt that left this gateway for another.", "gateway");
+    GATEWAY_FAILOVERS(Type.COUNTER, "Authorizations in doubt that left this gateway for another.", "gateway"),
+    HISTORY_FETCHES(Type.COUNTER, "Reads of old history from the archive's store.", "result");
 
     static final List<Metric> ALL = List.of(values());
 

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.part;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class ShardLeader implements LeaderRole {
     private final Duties.Factory factory;
     private final FeatureLevel floor;
     private final Supplier<FeatureLevel> clusterLevel;
+    private final BooleanSupplier isTiered;
     private final Answer sendAgain;
     private OldWork oldWork;
     private FeatureLevel proposed;
@@ -49,7 +51,9 @@ public final class ShardLeader implements LeaderRole {
             Leader leader,
             Duties.Factory factory,
             FeatureLevel floor,
-            Supplier<FeatureLevel> clusterLevel) {
+            Supplier<FeatureLevel> clusterLevel,
+            BooleanSupplier isTiered) {
+        this.isTiered = isTiered;
         this.shard = shard;
         this.state = state;
         this.leader = leader;
@@ -66,6 +70,7 @@ public final class ShardLeader implements LeaderRole {
 
     /** Old work comes before the entry, since the next leader can tell only by the level that it is done. */
     private void followCluster() {
+        state.history().setEncloses(isTiered.getAsBoolean());
         if (oldWork.proceed() && !proposed.atLeast(clusterLevel.get())) {
             proposed = clusterLevel.get();
             leader.propose(proposed::writeMark);
@@ -134,11 +139,24 @@ public final class ShardLeader implements LeaderRole {
     @Override
     public Decision admit(Decoder command) {
         followPromotion();
-        PartTag tag = PartTag.take(command);
+        Decoder body = state.history().encloses() ? command.fork() : command;
+        PartTag tag = PartTag.take(body);
         if (duties == null || state.ownership().isFilling()) {
             return new Decision.AnswerNow(notServing());
         }
-        return exists(tag) ? duties.of(tag).admit(command) : new Decision.AnswerNow(tooNew(tag.since()));
+        state.history().startCommand();
+        Decision decision = exists(tag) ? duties.of(tag).admit(body) : new Decision.AnswerNow(tooNew(tag.since()));
+        return state.history().hasGathered() ? enclosing(decision, command) : decision;
+    }
+
+    private Decision enclosing(Decision decision, Decoder sent) {
+        return switch (decision) {
+            case Decision.CommitAsSent _ ->
+                new Decision.CommitInstead(state.history().around(sent::copyRest));
+            case Decision.CommitInstead other ->
+                new Decision.CommitInstead(state.history().around(other.command()));
+            default -> decision;
+        };
     }
 
     @Override

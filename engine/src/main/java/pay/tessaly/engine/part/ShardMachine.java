@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
@@ -19,9 +20,15 @@ public final class ShardMachine implements StateMachine {
     private final ShardState state;
     private final Function<Leader, ShardLeader> leaders;
     private final KeyAges keyAges;
+    private final Function<ShardState, ShardHistory.@Nullable Evictable> evictable;
     private Consumer<Effect> carryOut = _ -> {};
 
-    public ShardMachine(ShardState state, KeyAges keyAges, Function<Leader, ShardLeader> leaders) {
+    public ShardMachine(
+            ShardState state,
+            KeyAges keyAges,
+            Function<ShardState, ShardHistory.@Nullable Evictable> evictable,
+            Function<Leader, ShardLeader> leaders) {
+        this.evictable = evictable;
         this.state = state;
         this.keyAges = keyAges;
         this.leaders = leaders;
@@ -55,6 +62,11 @@ public final class ShardMachine implements StateMachine {
     @Override
     public void load(Decoder image) {
         state.load(image);
+    }
+
+    @Override
+    public ShardHistory.@Nullable Evictable evictable() {
+        return evictable.apply(state);
     }
 
     @Override

@@ -26,12 +26,14 @@ import pay.tessaly.money.saga.Signature;
 public final class ShardState implements Encodable {
     private final List<Part> parts;
     private final Map<PartTag, Part> byTag = new EnumMap<>(PartTag.class);
+    private final EnclosingHistory history;
     private final Ownership ownership;
     private final Effects effects;
     private FeatureLevel level = FeatureLevel.V0_2;
 
     /** @param effects collects what the commands ask of the shard's leader, once there is one */
-    public ShardState(List<Part> parts, Ownership ownership, Effects effects) {
+    public ShardState(List<Part> parts, EnclosingHistory history, Ownership ownership, Effects effects) {
+        this.history = history;
         this.parts = parts.stream().sorted(Comparator.comparing(Part::tag)).toList();
         this.ownership = ownership;
         this.effects = effects;
@@ -41,6 +43,7 @@ public final class ShardState implements Encodable {
 
     /** The reply must be written before the next command. */
     public Reply apply(Decoder command, long nowMs) {
+        history.open(command);
         if (FeatureLevel.isMarkNext(command)) {
             upgrade(FeatureLevel.readMark(command));
             effects.upgraded();
@@ -99,6 +102,10 @@ public final class ShardState implements Encodable {
 
     public FeatureLevel level() {
         return level;
+    }
+
+    public EnclosingHistory history() {
+        return history;
     }
 
     public Ownership ownership() {

@@ -94,7 +94,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
         return true;
     }
 
-    private Declines.@Nullable Saved savedOf(Difference found) {
+    Declines.@Nullable Saved savedOf(Difference found) {
         if (found.atGateway() != null && found.inLedger() != null) {
             return null;
         }

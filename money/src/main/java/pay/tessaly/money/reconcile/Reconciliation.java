@@ -2,6 +2,7 @@ package pay.tessaly.money.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,13 +89,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 yield Verdict.OK;
             }
             case ReconcileCommand.Told(int count) -> {
-                if (failures.mayAwaitSagas()) {
-                    int from = Math.max(factsTold(), count - ReconcileCommand.Told.FACTS_AT_ONCE);
-                    lateFacts(from, Math.max(0, count - from)).stream()
-                            .filter(fact -> books.ownership().owns(fact.booked().subject()))
-                            .forEach(fact -> announceIfWaiting(fact, nowMs));
-                }
-                inheritedFailures.values().forEach(fact -> announceIfWaiting(fact, nowMs));
+                toldBy(count).forEach(fact -> announceIfWaiting(fact, nowMs));
                 inheritedFailures.clear();
                 history.append(Stored.LATE_FACT_INDEX, TOLD_KEY, out -> out.number(count));
                 yield Verdict.OK;
@@ -126,6 +121,17 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 yield Verdict.OK;
             }
         };
+    }
+
+    List<LateFact> toldBy(int count) {
+        List<LateFact> told = new ArrayList<>();
+        if (failures.mayAwaitSagas()) {
+            int from = Math.max(factsTold(), count - ReconcileCommand.Told.FACTS_AT_ONCE);
+            told.addAll(lateFacts(from, Math.max(0, count - from)));
+            told.removeIf(fact -> !books.ownership().owns(fact.booked().subject()));
+        }
+        told.addAll(inheritedFailures.values());
+        return told;
     }
 
     /** Answers with the break as it now is. */

@@ -10,6 +10,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
@@ -17,7 +18,8 @@ import pay.tessaly.money.saga.Reply;
 class ShardStateTest {
     private final Counter sagas = new Counter(PartTag.SAGAS);
     private final Counter search = new Counter(PartTag.SEARCH);
-    private final ShardState state = new ShardState(List.of(search, sagas), Ownership.WHOLE, new Effects());
+    private final ShardState state =
+            new ShardState(List.of(search, sagas), new EnclosingHistory(new Desk()), Ownership.WHOLE, new Effects());
 
     @Test
     void anOldLevelHasOnlyTheContentsInTheOrderOfTheTags() {

@@ -3,10 +3,12 @@ package pay.tessaly.node.restore;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.money.part.ShardState;
+import pay.tessaly.node.ShardStates;
 
 /** A shard's state as a follower's state machine, which answers nobody and never leads. */
 record OfflineShard(ShardState state) implements StateMachine {
@@ -28,5 +30,10 @@ record OfflineShard(ShardState state) implements StateMachine {
     @Override
     public LeaderRole lead(Leader leader) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ShardHistory.@Nullable Evictable evictable() {
+        return ShardStates.evictable(state);
     }
 }

@@ -17,6 +17,7 @@ import pay.tessaly.cluster.placement.Shard;
  *
  * @param lagMs how long the oldest entry has waited for the store, or the store has been silent, or how old the last cut is
  * @param historyLeft the bytes of old history that are still to be uploaded
+ * @param evicted the bytes of history of which the leaders have only outlines
  * @param shardsLeft the shards that this stage waits for
  * @param nodesLeft the members that didn't answer, or don't follow this setting yet
  * @param problems by node
@@ -25,6 +26,7 @@ public record ArchiveStatus(
         ArchiveSetting setting,
         long lagMs,
         long historyLeft,
+        long evicted,
         List<Integer> shardsLeft,
         List<String> nodesLeft,
         Map<String, String> problems) {
@@ -51,6 +53,7 @@ public record ArchiveStatus(
                         .filter(shard -> !shard.hasBase())
                         .mapToLong(Uplink.Progress::historyLeft)
                         .sum(),
+                shards.stream().mapToLong(Uplink.Progress::evicted).sum(),
                 placement.workingShards().stream()
                         .map(Shard::id)
                         .filter(shard -> !there.contains(shard))

@@ -56,10 +56,11 @@ record NodeReports(List<Report> all) implements Encodable {
                 .flag(progress.hasBase())
                 .flag(progress.isCovered())
                 .number(progress.lagMs())
-                .number(progress.historyLeft());
+                .number(progress.historyLeft())
+                .number(progress.evicted());
     }
 
     private static Uplink.Progress readProgress(Decoder in) {
-        return new Uplink.Progress(in.count(), in.flag(), in.flag(), in.number(), in.number());
+        return new Uplink.Progress(in.count(), in.flag(), in.flag(), in.number(), in.number(), in.number());
     }
 }

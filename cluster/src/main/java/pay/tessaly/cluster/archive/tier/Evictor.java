@@ -30,7 +30,7 @@ public final class Evictor {
     private static final long COMMIT_MS = 5000;
 
     /** Each round may cost a checkpoint. */
-    private static final long PAUSE_MS = 20_000;
+    private static final long PAUSE_MS = 10_000;
 
     private final Reactor reactor;
     private final int shard;

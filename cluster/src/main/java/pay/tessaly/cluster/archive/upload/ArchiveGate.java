@@ -13,6 +13,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.cluster.store.ShardStore;
 
 /**
@@ -107,7 +108,8 @@ public final class ArchiveGate implements Gate {
                             archived != Uploader.NOTHING,
                             isShut && hasPassed(NO_ENTRY),
                             lagMs(),
-                            current == null ? 0 : current.historyLeft()));
+                            current == null ? 0 : current.historyLeft(),
+                            store.cold().end() - ShardFiles.START));
         }
     }
 

@@ -29,8 +29,9 @@ public final class Uplink {
      * @param hasBase whether the store has a base of this term as leader, and so the history below it
      * @param isCovered whether it has all that left the shard before its gate was shut
      * @param historyLeft the bytes of history that lie in no segment yet
+     * @param evicted the bytes of history of which this replica has only outlines
      */
-    public record Progress(int shard, boolean hasBase, boolean isCovered, long lagMs, long historyLeft) {}
+    public record Progress(int shard, boolean hasBase, boolean isCovered, long lagMs, long historyLeft, long evicted) {}
 
     private record Failure(String why, long atMs) {}
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -88,8 +89,8 @@ public final class ReplicasAgree implements Scenario {
                 return false;
             }
             indexes.add(replica.applied().index());
-            if (!machine.disk().isDamaged()) {
-                histories.add(checksum(replica.history()));
+            if (!machine.disk().isDamaged() && Evicted.interrupts(() -> histories.add(checksum(replica.history())))) {
+                return false;
             }
         }
         Violation.unless(indexes.size() > 1 || histories.size() <= 1, "the histories of shard %d differ", shard.id());

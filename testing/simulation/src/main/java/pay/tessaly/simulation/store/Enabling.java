@@ -46,6 +46,12 @@ public final class Enabling implements Scenario {
         return "{\"url\": \"" + MemoryStore.URL + "\", \"wait\": " + waits + "}";
     }
 
+    /** From now on all history leaves the disks as soon as it can. */
+    public void keepNothingLocal() {
+        Reply reply = world.client().await("PUT", PATH + "/keep-local", "{\"bytes\": 0}");
+        Violation.unless(reply.isSuccess(), "old history may not leave: %s", reply);
+    }
+
     public boolean isOn() {
         return open.isEmpty();
     }

@@ -155,8 +155,9 @@ public final class Suites {
             .flatMap(each -> each)
             .toList();
 
-    public static final List<Listed> ALL =
-            Stream.concat(PLAIN.stream(), GatewayVariants.of(PLAIN)).toList();
+    public static final List<Listed> ALL = Stream.of(PLAIN.stream(), GatewayVariants.of(PLAIN), TierSuites.of(PLAIN))
+            .flatMap(each -> each)
+            .toList();
 
     private Suites() {}
 

@@ -152,7 +152,7 @@ public final class Machine {
                     workers.add(started.newStrand(true));
                     return workers.getLast();
                 },
-                _ -> world.store().open(name(), task -> {
+                url -> world.storeAt(url).open(name(), task -> {
                     if (!started.isDead()) {
                         task.run();
                     }

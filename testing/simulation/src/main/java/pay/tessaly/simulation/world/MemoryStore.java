@@ -17,6 +17,10 @@ import pay.tessaly.cluster.objects.EncryptedStore;
 /** A bucket. Calls take a while and overtake each other, and one that has left takes effect even if its sender dies. */
 public final class MemoryStore {
     public static final String URL = "/archive";
+
+    /** That of a second store, to which an archive can be moved. */
+    public static final String OTHER_URL = "/other-archive";
+
     public static final ArchiveKey KEY = new ArchiveKey("the simulation's archive key", ArchiveKey.VARIABLE);
 
     private static final long MAX_STRAGGLE_MS = 20_000;
@@ -31,6 +35,7 @@ public final class MemoryStore {
     private double faultShare;
     private boolean ignoresConditions;
     private long rangesRead;
+    private boolean rangesHang;
 
     public MemoryStore(Timeline time) {
         this.time = time;
@@ -44,6 +49,12 @@ public final class MemoryStore {
     /** How many ranges have been asked for, which only readers of evicted history do. */
     public long rangesRead() {
         return rangesRead;
+    }
+
+    /** Reads of ranges go unanswered, while all else goes on. Returns what ends that. */
+    public Runnable hangRanges() {
+        rangesHang = true;
+        return () -> rangesHang = false;
     }
 
     /** From now on a call takes about this long, of any order of magnitude between the two. */
@@ -109,6 +120,9 @@ public final class MemoryStore {
             @Override
             public CompletableFuture<Optional<byte[]>> get(String name, int from, int length) {
                 rangesRead++;
+                if (rangesHang) {
+                    return new CompletableFuture<>();
+                }
                 return get(name)
                         .thenApply(found -> found.map(whole -> Arrays.copyOfRange(
                                 whole, Math.min(from, whole.length), Math.min(from + length, whole.length))));

@@ -37,6 +37,7 @@ public final class World {
     private final Wires wires;
     private final List<CardGateway> gateways = new ArrayList<>();
     private final MemoryStore store;
+    private final MemoryStore otherStore;
     private final Client client;
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byName = new HashMap<>();
@@ -60,6 +61,7 @@ public final class World {
         wires = new Wires(time);
         gateways.add(new CardGateway(this));
         store = new MemoryStore(time);
+        otherStore = new MemoryStore(time);
         client = new Client(this);
     }
 
@@ -266,6 +268,10 @@ public final class World {
 
     public MemoryStore store() {
         return store;
+    }
+
+    public MemoryStore storeAt(String url) {
+        return url.equals(MemoryStore.OTHER_URL) ? otherStore : store;
     }
 
     public Client client() {

@@ -1,0 +1,218 @@
+package pay.tessaly.simulation.backup;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.Inspection;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Client;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+
+/** A shop's orders that have left the local disks, and all that it can still do with them. */
+final class EvictedOrders {
+    static final int COUNT = 60;
+
+    private static final String REFUND = "{\"seller\": \"ann\", \"amount\": 300}";
+    private static final long PATIENCE_MS = 90_000;
+
+    /** Longer than a replica keeps what it has fetched. */
+    private static final long FORGOTTEN_MS = 11_000;
+
+    private final World world;
+    private final Timeline time;
+    private final Client client;
+
+    /** By id, as each was shown while it was local. One leaves the map when it is changed. */
+    private final NavigableMap<String, JsonNode> untouched = new TreeMap<>();
+
+    private int fillers;
+
+    /** Every third is a hold first, so that parked records leave too. One more hold stays open. */
+    EvictedOrders(World world) {
+        this.world = world;
+        time = world.time();
+        client = world.client();
+        world.gateway().setWeather(Weather.INSTANT);
+        Promotion.expect(put("held", order("someone", true)), "status", "authorized");
+        for (int number = 0; number < COUNT; number++) {
+            String id = "old-" + number;
+            put(id, orderOf(id));
+            if (isManual(id)) {
+                capture(id);
+            }
+            untouched.put(id, client.get(path(id)));
+        }
+    }
+
+    /** Later sales must have filled their segments. */
+    void awaitEviction() {
+
+        await(this::areEvicted, "the old orders to leave every disk");
+    }
+
+    void sellNew(int count) {
+        for (int left = count; left > 0; left--) {
+            Promotion.expect(put("new-" + fillers++, order("someone", false)), "status", "completed");
+        }
+    }
+
+    /** Whether each is outlined on all of its replicas, and gone from their histories' files. */
+    boolean areEvicted() {
+        Placement placement = world.placement().orElse(null);
+        return placement != null
+                && untouched.keySet().stream().allMatch(id -> {
+                    Shard shard = placement.owner(ShardKinds.CHECKOUT, id);
+                    return shard.assignments().stream()
+                            .allMatch(seat -> isEvicted(id, shard.id(), world.machine(seat.node())));
+                });
+    }
+
+    private static boolean isEvicted(String id, int shard, Machine machine) {
+        Inspection replica = machine.inspect(shard);
+        ShardHistory.Item record = replica == null ? null : replica.history().find(id);
+        return record != null
+                && record.local() == null
+                && !new String(
+                                machine.disk().read("shards/" + shard + "/history", record.position(), (int)
+                                        (record.next() - record.position())),
+                                StandardCharsets.ISO_8859_1)
+                        .contains(id);
+    }
+
+    String anyId() {
+        return time.any(List.copyOf(untouched.keySet()));
+    }
+
+    /** Lets the replicas forget what they have fetched. */
+    void rest() {
+        time.passMs(FORGOTTEN_MS);
+    }
+
+    void refundOne() {
+        String id = untouched.pollFirstEntry().getKey();
+        Promotion.expect(put(id + "/refunds/r", REFUND), "status", "succeeded");
+        Promotion.expect(put(id + "/refunds/too-much", REFUND.replace("300", "701")), "status", "failed");
+    }
+
+    /** Changes come first, so that each has to fetch its order. */
+    void useAll() {
+        rest();
+        chargeOneBack();
+        rest();
+        refundOne();
+        rest();
+        repeatOne();
+        rest();
+        readAll();
+    }
+
+    void readAll() {
+        Violation.unless(
+                ids("/v1/search/checkouts?limit=25&shopper=regular", "checkouts", "/id")
+                                .size()
+                        == COUNT,
+                "a search misses old orders");
+        Violation.unless(
+                ids("/v1/events?limit=50", "events", "/data/id").containsAll(untouched.keySet()),
+                "the events of old orders are missing");
+        untouched.forEach(
+                (id, shown) -> Violation.unless(client.get(path(id)).equals(shown), "%s is no longer %s", id, shown));
+    }
+
+    private void repeatOne() {
+        String id = anyId();
+        int operations = world.gateway().operations().size();
+        Violation.unless(
+                put(id, orderOf(id)).body().equals(untouched.get(id)), "a repeat of %s got another answer", id);
+        Violation.unless(put(id, order("another", false)).status() == 409, "the id %s was taken again", id);
+        Violation.unless(world.gateway().operations().size() == operations, "a repeat of %s reached the gateway", id);
+    }
+
+    private void chargeOneBack() {
+        String id = untouched.pollLastEntry().getKey();
+        OperationRecord capture = world.gateway().operations().stream()
+                .filter(each -> each.type() == OperationType.CAPTURE && id.equals(each.checkout()))
+                .findFirst()
+                .orElseThrow();
+        world.gateway().control("POST", "/sim/chargebacks", "{\"operation\": \"" + capture.id() + "\"}");
+        long untilMs = time.nowMs() + PATIENCE_MS;
+        while (!client.get("/v1/late-facts").findValuesAsString("checkout").contains(id)) {
+            Violation.unless(time.nowMs() < untilMs, "the chargeback of %s was never booked", id);
+            time.passMs(500);
+        }
+        Promotion.expect(put(id + "/refunds/r", REFUND), "status", "failed");
+    }
+
+    private Set<String> ids(String path, String field, String pointer) {
+        Set<String> ids = new HashSet<>();
+        String after = "";
+        for (boolean more = true; more; ) {
+            JsonNode page = client.get(path + after);
+            page.path(field).forEach(each -> ids.add(each.at(pointer).asString("")));
+            after = "&after=" + page.path("next").asString("");
+            more = page.has("more") ? page.path("more").asBoolean() : page.has("next");
+        }
+        return ids;
+    }
+
+    void capture(String id) {
+        Promotion.expect(client.await("POST", path(id) + "/capture?wait=5", ""), "status", "completed");
+    }
+
+    /** Each call about an old order gets a refusal that names the store. */
+    void requireRefusals() {
+        String id = anyId();
+        List<Reply> replies = new ArrayList<>();
+        client.call("GET", path(id), "", replies::add);
+        client.call("PUT", path(id), orderOf(id), replies::add);
+        client.call("PUT", path(id) + "/refunds/refused", REFUND, replies::add);
+        await(() -> replies.size() == 3, "answers");
+        replies.forEach(reply -> Violation.unless(
+                reply.status() == 503 && reply.text("detail").contains("archive's store"),
+                "without the store, an old order got %s",
+                reply));
+    }
+
+    void await(BooleanSupplier condition, String what) {
+        for (long untilMs = time.nowMs() + PATIENCE_MS; !condition.getAsBoolean(); time.passMs(500)) {
+            Violation.unless(time.nowMs() < untilMs, "waited in vain for %s: %s", what, world);
+        }
+    }
+
+    private Reply put(String id, String body) {
+        return client.await("PUT", path(id) + "?wait=5", body);
+    }
+
+    private static String path(String id) {
+        return "/v1/checkouts/" + id;
+    }
+
+    private static boolean isManual(String id) {
+        return id.hashCode() % 3 == 0;
+    }
+
+    private static String orderOf(String id) {
+        return order("regular", isManual(id));
+    }
+
+    private static String order(String shopper, boolean isManual) {
+        return """
+            {"shopper": "%s", "currency": "USD", "payment_method": "tok", %s"legs": [{"seller": "ann", "amount": 1000}]}""".formatted(shopper, isManual ? "\"capture\": \"manual\", " : "");
+    }
+}
