@@ -184,6 +184,11 @@ public final class Decoder {
         out.raw(buffer, skip(length), length);
     }
 
+    /** All that is left, where it lies. It takes nothing. */
+    public Text unread() {
+        return new Text(buffer, offset, remaining());
+    }
+
     public int remaining() {
         return end - offset;
     }

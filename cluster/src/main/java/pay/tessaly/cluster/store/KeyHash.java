@@ -1,11 +1,10 @@
 package pay.tessaly.cluster.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.BigEndian;
+import pay.tessaly.base.ByteHash;
 import pay.tessaly.base.ShardHistory.Item;
+import pay.tessaly.base.Text;
 
 /**
  * What an index keeps of a record: the hash of its key, and its <b>place</b>, which is its position with 16 bits of a second hash.
@@ -16,7 +15,6 @@ import pay.tessaly.base.ShardHistory.Item;
  */
 record KeyHash(long seed, int bits) {
     private static final int TAG_BITS = 16;
-    private static final long ODD = 0x9E3779B97F4A7C15L;
 
     interface Records {
         /** The record at a position, or null if it has another key with this hash. */
@@ -25,21 +23,7 @@ record KeyHash(long seed, int bits) {
     }
 
     long of(String key) {
-        byte[] bytes = key.getBytes(UTF_8);
-        long hash = fold(seed + bytes.length);
-        int at = 0;
-        for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
-            hash = fold(hash ^ BigEndian.getLong(bytes, at));
-        }
-        long rest = 0;
-        for (; at < bytes.length; at++) {
-            rest = rest << Byte.SIZE | Byte.toUnsignedLong(bytes[at]);
-        }
-        return HashCommon.murmurHash3(fold(hash ^ rest) >>> Math.max(0, Long.SIZE - bits));
-    }
-
-    private static long fold(long word) {
-        return Math.unsignedMultiplyHigh(word, ODD) ^ (word * ODD);
+        return HashCommon.murmurHash3(ByteHash.of(Text.of(key), seed) >>> Math.max(0, Long.SIZE - bits));
     }
 
     /** Newer records have lower places, so they sort first. No place is 0. */

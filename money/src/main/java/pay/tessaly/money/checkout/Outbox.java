@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.HashRange;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.ledger.EncodedEntries;
@@ -31,9 +31,9 @@ public final class Outbox implements Encodable {
      *
      * @param waiting the checkout that waits for the entry, if it is at hand. It only saves a look-up
      */
-    record Owed(EntryKind kind, byte[] encoded, @Nullable Checkout waiting) {
+    record Owed(EntryKind kind, Text encoded, @Nullable Checkout waiting) {
         Entry entry() {
-            return Entry.read(new Decoder(encoded));
+            return EncodedEntries.decode(encoded);
         }
 
         String checkout() {
@@ -50,7 +50,7 @@ public final class Outbox implements Encodable {
     }
 
     private final List<Backlog> queues;
-    private final Encoder scratch = new Encoder();
+
     private int size;
     private int parentStream;
 
@@ -60,9 +60,8 @@ public final class Outbox implements Encodable {
 
     /** Returns the ledger shard that the entry goes to. */
     int add(Entry entry, @Nullable Checkout waiting) {
-        int ledgerShard = HashRange.of(Entry.homeOf(entry.seller(), entry.checkout()), queues.size());
-        entry.write(scratch.clear());
-        queues.get(ledgerShard).entries.add(new Owed(entry.kind(), scratch.toBytes(), waiting));
+        int ledgerShard = entry.ledgerShard(queues.size());
+        queues.get(ledgerShard).entries.add(new Owed(entry.kind(), entry.form(), waiting));
         size++;
         return ledgerShard;
     }
@@ -80,7 +79,7 @@ public final class Outbox implements Encodable {
         long from = Math.max(Math.max(postedUpTo, sentUpTo), queue.acknowledged);
         boolean isShared = Math.max(postedUpTo, queue.acknowledged) < queue.sharedUpTo;
         long room = isShared ? Math.min(maxEntries, queue.sharedUpTo - from) : maxEntries;
-        List<byte[]> batch = new ArrayList<>();
+        List<Text> batch = new ArrayList<>();
         long number = queue.acknowledged;
         for (Iterator<Owed> each = queue.entries.iterator(); each.hasNext() && batch.size() < room; number++) {
             Owed owed = each.next();
@@ -126,7 +125,7 @@ public final class Outbox implements Encodable {
     @Override
     public void write(Encoder out) {
         queues.forEach(queue -> out.number(queue.acknowledged)
-                .list(queue.entries, (owed, to) -> to.raw(owed.encoded, 0, owed.encoded.length)));
+                .list(queue.entries, (owed, to) -> EncodedEntries.write(owed.encoded, to)));
     }
 
     void load(Decoder in) {

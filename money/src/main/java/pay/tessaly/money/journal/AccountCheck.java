@@ -75,7 +75,7 @@ final class AccountCheck {
     private SellerAccounts change(String party, String currency) {
         int row = accounts.rowOf(party, currency);
         if (row == AccountTable.ABSENT) {
-            return accounts.open(party, currency);
+            return accounts.open(AccountNames.of(party, currency));
         }
         saved.clear(row);
         return accounts.get(row);

@@ -1,11 +1,14 @@
 package pay.tessaly.money.journal;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -13,6 +16,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.Text;
 
 /**
  * What one shard's entries add up to: for each seller or other {@link Party}, and for the shard. Sellers' accounts are numbered in the order
@@ -30,6 +34,10 @@ public final class Balances implements Encodable {
     private final int maxInMemory;
     private boolean maySpill;
 
+    // Those of the last entry, which most share.
+    private String lastCurrency = "";
+    private @Nullable Totals lastTotals;
+
     Balances(ShardHistory history, int maxInMemory) {
         onDisk = new AccountsOnDisk(history);
         this.maxInMemory = maxInMemory / ROWS_PER_PAGE * ROWS_PER_PAGE;
@@ -40,39 +48,57 @@ public final class Balances implements Encodable {
     }
 
     public @Nullable SellerAccounts find(String seller, String currency) {
-        SellerAccounts accounts = inMemory.find(seller, currency);
+        SellerAccounts accounts = inMemory.find(AccountNames.of(seller, currency));
         return accounts != null ? accounts : onDisk.find(seller, currency);
     }
 
     /** Makes posting these entries faster. */
     public <T> void prefetch(List<T> entries, Function<T, String> seller, Function<T, String> currency) {
-        inMemory.prefetch(entries, seller, currency);
+        prefetch(entries, each -> AccountNames.hash(AccountNames.of(seller.apply(each), currency.apply(each))));
+    }
+
+    public void prefetch(List<Entry> entries) {
+        prefetch(entries, entry -> AccountNames.hash(entry.accountsName()));
+    }
+
+    private <T> void prefetch(List<T> entries, ToIntFunction<T> hash) {
+        int[] hashes = new int[entries.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            hashes[i] = hash.applyAsInt(entries.get(i));
+        }
+        inMemory.prefetch(hashes);
     }
 
     /** The accounts to post this entry to. */
     SellerAccounts accountsFor(Entry entry) {
-        return inMemory.withRoomFor(entry, findOrOpen(entry.seller(), entry.currency()));
+        return inMemory.withRoomFor(entry, findOrOpen(entry.accountsName()));
     }
 
-    private SellerAccounts findOrOpen(String seller, String currency) {
-        SellerAccounts accounts = find(seller, currency);
+    private SellerAccounts findOrOpen(Text name) {
+        SellerAccounts accounts = inMemory.find(name);
         if (accounts != null) {
             return accounts;
         }
         // The history's rows start on a page of their own.
         boolean hasRoom = inMemory.size() < maxInMemory || inMemory.size() % ROWS_PER_PAGE != 0;
-        return !maySpill || (hasRoom && onDisk.size() == 0)
-                ? inMemory.open(seller, currency)
-                : SellerAccounts.empty(seller, currency);
+        if (!maySpill || (hasRoom && onDisk.size() == 0)) {
+            return inMemory.open(name);
+        }
+        SellerAccounts unused = new SellerAccounts(name, new long[SellerAccounts.WORDS], 0);
+        return requireNonNullElse(onDisk.find(unused.seller(), unused.currency()), unused);
     }
 
     /** Adds an entry to its seller's accounts and to the shard's. {@link #save} must follow. */
     void post(SellerAccounts accounts, Entry entry, long position) {
         accounts.post(entry, position);
-        postTo(byCurrency, entry);
+        if (lastTotals == null || !entry.currency().equals(lastCurrency)) {
+            lastCurrency = entry.currency();
+            lastTotals = totalsIn(byCurrency, lastCurrency);
+        }
+        lastTotals.post(entry);
         if (!entry.funding().isEmpty()) {
             for (Entry.Posting posting : entry.fundingPostings()) {
-                SellerAccounts source = findOrOpen(posting.party(), entry.currency());
+                SellerAccounts source = findOrOpen(AccountNames.of(posting.party(), entry.currency()));
                 source.post(posting, position);
                 saveIfOnDisk(source);
             }
@@ -80,9 +106,11 @@ public final class Balances implements Encodable {
     }
 
     static void postTo(Map<String, Totals> byCurrency, Entry entry) {
-        byCurrency
-                .computeIfAbsent(entry.currency(), _ -> Totals.ofAllAccounts())
-                .post(entry);
+        totalsIn(byCurrency, entry.currency()).post(entry);
+    }
+
+    private static Totals totalsIn(Map<String, Totals> byCurrency, String currency) {
+        return byCurrency.computeIfAbsent(currency, _ -> Totals.ofAllAccounts());
     }
 
     private void saveIfOnDisk(SellerAccounts posted) {

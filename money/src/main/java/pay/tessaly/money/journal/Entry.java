@@ -1,42 +1,32 @@
 package pay.tessaly.money.journal;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashRange;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Origin;
 
 /**
  * One movement of money for one seller, or another {@link Party}. Ids that don't apply are empty.
  *
- * @param transfer the refund's id if there is a checkout, otherwise that of the payout, adjustment or remittance
- * @param operation the gateway's id, on an entry that touches the clearing account
- * @param origin the gateway, on such an entry; and who asked, on the entry that reserves a refund or payout
- * @param funding the part that its sources pay or get back in the card's place, so it is taken out of the clearing account's posting
- * @param platformShare the part of a refund that the platform bears, which is likewise taken out of the seller's
+ * <p>It is a view of its binary form. So it is encoded once, and reaches every replica's journal with no string made of its ids.
  */
-public record Entry(
-        EntryKind kind,
-        String seller,
-        String currency,
-        Split split,
-        String checkout,
-        String transfer,
-        String operation,
-        @Nullable Note note,
-        Origin origin,
-        Funding funding,
-        long platformShare)
-        implements Encodable {
+public final class Entry implements Encodable {
 
     /** Stored in place of the kind, for a sale with a {@link Deferral}. It is no kind's number. */
     private static final int DEFERRED_SALE = 120;
+
+    /** Beside its ids. */
+    private static final int USUAL_OTHER_BYTES = 32;
 
     private static final int FUNDING = Origin.LAST_TAG + 1;
     private static final int PLATFORM_SHARE = FUNDING + 1;
@@ -44,11 +34,90 @@ public record Entry(
     /** What only some entries have. */
     public sealed interface Note extends Encodable permits Adjustment, Deferral {}
 
-    public Entry {
+    private final EntryKind kind;
+    private final String currency;
+    private final Split split;
+    private final @Nullable Note note;
+    private final Origin origin;
+    private final Funding funding;
+    private final long platformShare;
+
+    /** Any tagged fields come first, so an entry that has none is in the form of the first release. */
+    private final byte[] form;
+
+    private final int size;
+    private final int sellerAt;
+    private final int currencyAt;
+    private final int splitAt;
+    private final int checkoutAt;
+    private final int transferAt;
+
+    public Entry(
+            EntryKind kind,
+            Text seller,
+            Text currency,
+            Split split,
+            Text checkout,
+            Text transfer,
+            Text operation,
+            @Nullable Note note,
+            Origin origin,
+            Funding funding,
+            long platformShare) {
         Invariant.check(
                 (kind == EntryKind.ADJUSTMENT) == (note instanceof Adjustment),
                 "only an adjustment names its accounts");
         Invariant.check(kind == EntryKind.SALE || !(note instanceof Deferral), "only a sale is deferred");
+        this.kind = kind;
+        this.currency = Currencies.code(currency);
+        this.split = split;
+        this.note = note;
+        this.origin = origin;
+        this.funding = funding;
+        this.platformShare = platformShare;
+        Encoder out = new Encoder(
+                USUAL_OTHER_BYTES + seller.length() + checkout.length() + transfer.length() + operation.length());
+        if (hasFields()) {
+            origin.write(TaggedFields.writeIfAny(out))
+                    .nested(FUNDING, funding.orNull())
+                    .number(PLATFORM_SHARE, platformShare)
+                    .end();
+        }
+        sellerAt = out.number(note instanceof Deferral ? DEFERRED_SALE : kind.number())
+                .size();
+        currencyAt = append(seller, out);
+        splitAt = append(currency, out);
+        split.write(out);
+        checkoutAt = out.size();
+        transferAt = append(checkout, out);
+        transfer.write(out);
+        operation.write(out);
+        if (note != null) {
+            note.write(out);
+        }
+        form = out.array();
+        size = out.size();
+    }
+
+    private Entry(Decoder in) {
+        Text all = in.unread();
+        TaggedFields fields = TaggedFields.readIfAny(in, PLATFORM_SHARE);
+        int number = in.count();
+        kind = number == DEFERRED_SALE ? EntryKind.SALE : EntryKind.of(number);
+        sellerAt = all.length() - in.remaining();
+        currencyAt = all.length() - in.skipText().remaining();
+        currency = Currencies.code(in.slice());
+        splitAt = all.length() - in.remaining();
+        split = Split.read(in);
+        checkoutAt = all.length() - in.remaining();
+        transferAt = all.length() - in.skipText().remaining();
+        in.skipText().skipText();
+        note = kind == EntryKind.ADJUSTMENT ? Adjustment.read(in) : number == DEFERRED_SALE ? Deferral.read(in) : null;
+        origin = Origin.read(fields);
+        funding = Funding.in(fields, FUNDING);
+        platformShare = fields.number(PLATFORM_SHARE);
+        size = all.length() - in.remaining();
+        form = Arrays.copyOfRange(all.bytes(), all.from(), all.from() + size);
     }
 
     public Entry(
@@ -74,14 +143,137 @@ public record Entry(
         this(kind, seller, currency, split, checkout, transfer, operation, note, Origin.UNKNOWN, Funding.NONE, 0);
     }
 
+    public Entry(
+            EntryKind kind,
+            String seller,
+            String currency,
+            Split split,
+            String checkout,
+            String transfer,
+            String operation,
+            @Nullable Note note,
+            Origin origin,
+            Funding funding,
+            long platformShare) {
+        this(
+                kind,
+                Text.of(seller),
+                Text.of(currency),
+                split,
+                Text.of(checkout),
+                Text.of(transfer),
+                Text.of(operation),
+                note,
+                origin,
+                funding,
+                platformShare);
+    }
+
+    private static int append(Text text, Encoder out) {
+        text.write(out);
+        return out.size();
+    }
+
+    public EntryKind kind() {
+        return kind;
+    }
+
+    public String seller() {
+        return sellerText().toString();
+    }
+
+    public String currency() {
+        return currency;
+    }
+
+    public Split split() {
+        return split;
+    }
+
+    public String checkout() {
+        return checkoutText().toString();
+    }
+
+    /** The refund's id if there is a checkout, otherwise that of the payout, adjustment or remittance. */
+    public String transfer() {
+        return formFrom(transferAt).text();
+    }
+
+    /** The gateway's id, on an entry that touches the clearing account. */
+    public String operation() {
+        return formFrom(transferAt).skipText().text();
+    }
+
+    public @Nullable Note note() {
+        return note;
+    }
+
+    /** The gateway, on an entry that touches the clearing account; and who asked, on the entry that reserves a refund or payout. */
+    public Origin origin() {
+        return origin;
+    }
+
+    /** The part that its sources pay or get back in the card's place, so it is taken out of the clearing account's posting. */
+    public Funding funding() {
+        return funding;
+    }
+
+    /** The part of a refund that the platform bears, which is likewise taken out of the seller's. */
+    public long platformShare() {
+        return platformShare;
+    }
+
+    private Text sellerText() {
+        return formFrom(sellerAt).slice();
+    }
+
+    Text checkoutText() {
+        return formFrom(checkoutAt).slice();
+    }
+
+    /** See {@link AccountNames}. */
+    Text accountsName() {
+        return new Text(form, sellerAt, splitAt - sellerAt);
+    }
+
+    private Decoder formFrom(int offset) {
+        return new Decoder(form, offset, size);
+    }
+
+    private boolean isOfPlatform() {
+        // An id's length takes one byte.
+        return currencyAt > sellerAt + 1 && Party.isSignOfPlatform(form[sellerAt + 1]);
+    }
+
     public Entry from(Origin source) {
-        return new Entry(
-                kind, seller, currency, split, checkout, transfer, operation, note, source, funding, platformShare);
+        return source.equals(origin) ? this : copy(checkoutText(), sellerText(), source, funding, platformShare);
     }
 
     public Entry shared(Funding bySources, long byPlatform) {
+        return bySources.equals(funding) && byPlatform == platformShare
+                ? this
+                : copy(checkoutText(), sellerText(), origin, bySources, byPlatform);
+    }
+
+    private Entry copy(Text checkout, Text seller, Origin source, Funding bySources, long byPlatform) {
+        Decoder ids = formFrom(transferAt);
         return new Entry(
-                kind, seller, currency, split, checkout, transfer, operation, note, origin, bySources, byPlatform);
+                kind,
+                seller,
+                formFrom(currencyAt).slice(),
+                split,
+                checkout,
+                ids.slice(),
+                ids.slice(),
+                note,
+                source,
+                bySources,
+                byPlatform);
+    }
+
+    /** The ledger shard of its {@link #homeOf home}, among so many. */
+    public int ledgerShard(int ledgerShards) {
+        return HashRange.of(isOfPlatform() ? checkoutText() : sellerText(), ledgerShards);
     }
 
     /** The id whose ledger shard has the entries of a checkout's leg. Nearly every order may have the same platform leg, so those are spread. */
@@ -90,18 +282,7 @@ public record Entry(
     }
 
     Entry of(String otherCheckout, String otherSeller) {
-        return new Entry(
-                kind,
-                otherSeller,
-                currency,
-                split,
-                otherCheckout,
-                transfer,
-                operation,
-                note,
-                origin,
-                funding,
-                platformShare);
+        return copy(Text.of(otherCheckout), Text.of(otherSeller), origin, funding, platformShare);
     }
 
     public Entry at(GatewayNumber gateway) {
@@ -118,7 +299,7 @@ public record Entry(
 
     /** Whether its {@link #moves} are its postings as they stand. */
     boolean isPlain() {
-        return funding.isEmpty() && platformShare == 0 && !Party.isPlatform(seller);
+        return funding.isEmpty() && platformShare == 0 && !isOfPlatform();
     }
 
     List<EntryKind.Move> moves() {
@@ -165,10 +346,11 @@ public record Entry(
         ofCard[Account.CLEARING.ordinal()] -= funding.total();
 
         List<Posting> postings = new ArrayList<>();
+        String seller = seller();
         for (boolean isDebit : new boolean[] {true, false}) {
             long[] side = isDebit ? debits : credits;
             for (Account account : Account.ALL) {
-                boolean isRevenue = account == Account.PAYABLE && Party.isPlatform(seller);
+                boolean isRevenue = account == Account.PAYABLE && isOfPlatform();
                 add(isRevenue ? Account.REVENUE : account, seller, side[account.ordinal()], isDebit, postings);
             }
             if (side == ofCard) {
@@ -195,7 +377,7 @@ public record Entry(
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
-        if (hasFields() || Party.isPlatform(seller) || kind.cause() == EntryKind.Cause.ALLOCATION) {
+        if (hasFields() || isOfPlatform() || kind.cause() == EntryKind.Cause.ALLOCATION) {
             return FeatureLevel.V0_5;
         }
         return note instanceof Deferral ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
@@ -205,39 +387,54 @@ public record Entry(
         return !origin.isUnknown() || !funding.isEmpty() || platformShare != 0;
     }
 
-    /** Any tagged fields come first, so an entry that has none is in the form of the first release. */
+    /** Its binary form. */
+    public Text form() {
+        return new Text(form, 0, size);
+    }
+
     @Override
     public void write(Encoder out) {
-        if (hasFields()) {
-            origin.write(TaggedFields.writeIfAny(out))
-                    .nested(FUNDING, funding.orNull())
-                    .number(PLATFORM_SHARE, platformShare)
-                    .end();
+        out.raw(form, 0, size);
+    }
+
+    /** As if its checkout were empty, and its seller too unless that is kept. */
+    void writeWithoutIds(boolean keepsSeller, Encoder out) {
+        if (keepsSeller) {
+            out.raw(form, 0, checkoutAt);
+        } else {
+            out.raw(form, 0, sellerAt).number(0).raw(form, currencyAt, checkoutAt - currencyAt);
         }
-        split.write(out.number(note instanceof Deferral ? DEFERRED_SALE : kind.number())
-                .text(seller)
-                .text(currency));
-        out.text(checkout).text(transfer).text(operation);
-        if (note != null) {
-            note.write(out);
-        }
+        out.number(0).raw(form, transferAt, size - transferAt);
     }
 
     public static Entry read(Decoder in) {
-        TaggedFields fields = TaggedFields.readIfAny(in, PLATFORM_SHARE);
-        int number = in.count();
-        EntryKind kind = number == DEFERRED_SALE ? EntryKind.SALE : EntryKind.of(number);
-        return new Entry(
-                kind,
-                in.text(),
-                in.text(),
-                Split.read(in),
-                in.text(),
-                in.text(),
-                in.text(),
-                kind == EntryKind.ADJUSTMENT ? Adjustment.read(in) : number == DEFERRED_SALE ? Deferral.read(in) : null,
-                Origin.read(fields),
-                Funding.in(fields, FUNDING),
-                fields.number(PLATFORM_SHARE));
+        return new Entry(in);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Entry that && form().equals(that.form());
+    }
+
+    @Override
+    public int hashCode() {
+        return form().hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.asList(
+                        kind,
+                        seller(),
+                        currency,
+                        split,
+                        checkout(),
+                        transfer(),
+                        operation(),
+                        note,
+                        origin,
+                        funding,
+                        platformShare)
+                .toString();
     }
 }

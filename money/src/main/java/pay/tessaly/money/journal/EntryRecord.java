@@ -40,7 +40,7 @@ public record EntryRecord(int kind, String key, Encodable tail) {
     }
 
     static EntryRecord shortestFor(Entry entry) {
-        UUID id = LegId.uuidOf(entry.checkout());
+        UUID id = LegId.uuidOf(entry.checkoutText());
         return id == null
                 ? WHOLE
                 : new EntryRecord(
@@ -60,8 +60,14 @@ public record EntryRecord(int kind, String key, Encodable tail) {
     void write(PostedEntry posted, long backToDeferredSale, Encoder out) {
         Entry entry = posted.entry();
         switch (kind) {
-            case Stored.ENTRY_OF_UUID -> posted.of("", entry.seller()).write(out);
-            case Stored.DEFERRED_SALE -> posted.of("", "").write(out.number(backToDeferredSale));
+            case Stored.ENTRY_OF_UUID ->
+                entry.writeWithoutIds(true, out.number(posted.postedAtMs()).number(posted.backBytes()));
+            case Stored.DEFERRED_SALE ->
+                entry.writeWithoutIds(
+                        false,
+                        out.number(backToDeferredSale)
+                                .number(posted.postedAtMs())
+                                .number(posted.backBytes()));
             case Stored.DEFERRAL ->
                 out.number(posted.backBytes()).number(entry.split().amount());
             case Stored.RELEASE ->
@@ -115,8 +121,7 @@ public record EntryRecord(int kind, String key, Encodable tail) {
             }
             case Stored.DEFERRED_SALE -> {
                 LegId leg = LegId.inKey(item.key());
-                in.number();
-                yield PostedEntry.read(in).of(leg.checkout(), leg.seller());
+                yield readWithoutIds(item).of(leg.checkout(), leg.seller());
             }
             case Stored.RELEASE ->
                 new PostedEntry(
@@ -125,6 +130,12 @@ public record EntryRecord(int kind, String key, Encodable tail) {
                         move(EntryKind.FUNDS_RELEASED, LegId.inKey(item.key()), in.text(), in.number()));
             default -> throw MalformedException.unknown("entry's record", item.kind());
         };
+    }
+
+    /** A deferred sale, without the checkout and the seller that its key names. */
+    public static PostedEntry readWithoutIds(ShardHistory.Item sale) {
+        sale.value().number();
+        return PostedEntry.read(sale.value());
     }
 
     /** An entry that moves a leg's funds to or from the pending account. */

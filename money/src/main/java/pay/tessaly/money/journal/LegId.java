@@ -3,12 +3,19 @@ package pay.tessaly.money.journal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.saga.Saga;
 
 /** Names one leg, in a key from which its record takes both ids. Most checkouts' ids are UUIDs, and those take 19 bytes in place of 37. */
 public record LegId(String checkout, String seller) {
     private static final int UUID_CHARS = 36;
+    private static final long DASHES = 1 << 8 | 1 << 13 | 1 << 18 | 1 << 23;
+
+    /** Each byte's value as a digit, or -1. */
+    private static final int[] DIGITS =
+            IntStream.range(0, 1 << Byte.SIZE).map("0123456789abcdef"::indexOf).toArray();
 
     /** Keys are stored as UTF-8, so a character holds seven bits. */
     private static final int BITS = 7;
@@ -22,7 +29,7 @@ public record LegId(String checkout, String seller) {
 
     /** @param sign one that no id starts with */
     public String key(char sign) {
-        UUID uuid = uuidOf(checkout);
+        UUID uuid = uuidOf(Text.of(checkout));
         if (uuid == null) {
             return sign + Saga.key(checkout, seller);
         }
@@ -54,15 +61,25 @@ public record LegId(String checkout, String seller) {
     }
 
     /** Null unless {@link UUID#toString} gives this very id. {@link UUID#fromString} also takes other spellings, which are other ids. */
-    static @Nullable UUID uuidOf(String id) {
-        if (id.length() != UUID_CHARS || id.charAt(8) != '-') {
+    static @Nullable UUID uuidOf(Text id) {
+        if (id.length() != UUID_CHARS) {
             return null;
         }
-        try {
-            UUID uuid = UUID.fromString(id);
-            return uuid.toString().equals(id) ? uuid : null;
-        } catch (IllegalArgumentException _) {
-            return null;
+        long[] halves = new long[2];
+        int wrong = 0;
+        for (int half = 0, at = 0; half < halves.length; half++) {
+            long bits = 0;
+            for (; at < (half + 1) * UUID_CHARS / 2; at++) {
+                int character = id.bytes()[id.from() + at] & 0xFF;
+                if (((DASHES >>> at) & 1) != 0) {
+                    wrong |= character == '-' ? 0 : -1;
+                } else {
+                    wrong |= DIGITS[character];
+                    bits = bits << 4 | DIGITS[character];
+                }
+            }
+            halves[half] = bits;
         }
+        return wrong < 0 ? null : new UUID(halves[0], halves[1]);
     }
 }

@@ -23,7 +23,11 @@ public final class Party {
     }
 
     public static boolean isPlatform(String party) {
-        return !party.isEmpty() && party.charAt(0) == PLATFORM;
+        return !party.isEmpty() && isSignOfPlatform(party.charAt(0));
+    }
+
+    public static boolean isSignOfPlatform(int character) {
+        return character == PLATFORM;
     }
 
     /** The entries that concern nobody have an empty party. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -30,6 +31,11 @@ public final class QuarterHours implements Encodable {
 
     private long lastUncountedMs;
 
+    // Those of the last entry, which most share.
+    private String lastCurrency = "";
+    private int lastGateway;
+    private @Nullable Turnover lastTurnover;
+
     QuarterHours(ShardHistory history, Journal journal) {
         this.history = history;
         this.journal = journal;
@@ -45,7 +51,13 @@ public final class QuarterHours implements Encodable {
                     history.append(Stored.STANDING, ShardHistory.NO_KEY, out -> standing.write(out.text(currency)))));
             starts.append(postedAtMs, out -> out.list(positions, (position, to) -> to.number(position)));
         }
-        Standing.in(counted, entry.currency()).count(entry);
+        int gateway = entry.origin().gateway().number();
+        if (lastTurnover == null || gateway != lastGateway || !entry.currency().equals(lastCurrency)) {
+            lastCurrency = entry.currency();
+            lastGateway = gateway;
+            lastTurnover = Standing.in(counted, lastCurrency).at(gateway);
+        }
+        lastTurnover.count(entry);
     }
 
     private long lastUncountedMs() {

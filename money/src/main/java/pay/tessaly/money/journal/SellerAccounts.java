@@ -3,6 +3,7 @@ package pay.tessaly.money.journal;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Text;
 
 /** A seller's accounts in one currency, and the head of the list that their entries form: a view of one row. */
 public final class SellerAccounts implements Encodable {
@@ -19,21 +20,19 @@ public final class SellerAccounts implements Encodable {
     /** Of a row with no room for the pending account. */
     static final int PLAIN_WORDS = TOTALS + Totals.PLAIN_SELLER_WORDS;
 
-    private final String seller;
-    private final String currency;
+    private final Text name;
     private final long[] words;
     private final int start;
 
-    SellerAccounts(String seller, String currency, long[] words, int start) {
-        this.seller = seller;
-        this.currency = currency;
+    SellerAccounts(Text name, long[] words, int start) {
+        this.name = name;
         this.words = words;
         this.start = start;
     }
 
     /** Accounts with no entries, which belong to no shard. */
     static SellerAccounts empty(String seller, String currency) {
-        return new SellerAccounts(seller, currency, new long[WORDS], 0);
+        return new SellerAccounts(AccountNames.of(seller, currency), new long[WORDS], 0);
     }
 
     /** Otherwise it is a copy of a record in the history. */
@@ -88,7 +87,7 @@ public final class SellerAccounts implements Encodable {
 
     /** The key of the latest marker. */
     String markerKey() {
-        return Marker.key(seller, currency, entries() / Marker.EVERY);
+        return Marker.key(seller(), currency(), entries() / Marker.EVERY);
     }
 
     /** Shares the live totals. */
@@ -98,11 +97,20 @@ public final class SellerAccounts implements Encodable {
 
     /** It may be another {@link Party}, and is empty for the entries that concern none. */
     public String seller() {
-        return seller;
+        return readName().text();
     }
 
     public String currency() {
-        return currency;
+        return Currencies.code(readName().skipText().slice());
+    }
+
+    /** See {@link AccountNames}. */
+    Text name() {
+        return name;
+    }
+
+    private Decoder readName() {
+        return new Decoder(name.bytes(), name.from(), name.from() + name.length());
     }
 
     public Totals totals() {
@@ -119,7 +127,7 @@ public final class SellerAccounts implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        writeNumbers(out.text(seller).text(currency));
+        writeNumbers(out.raw(name.bytes(), name.from(), name.length()));
     }
 
     void writeNumbers(Encoder out) {

@@ -25,7 +25,7 @@ public record Standing(Totals totals, SortedMap<Integer, Turnover> turnover) imp
         at(entry.origin().gateway().number()).count(entry);
     }
 
-    private Turnover at(int gateway) {
+    Turnover at(int gateway) {
         return turnover.computeIfAbsent(gateway, _ -> new Turnover());
     }
 

@@ -63,10 +63,14 @@ public record Funds(
 
     /** What a deferred sale alone makes pending. */
     static Funds of(PostedEntry posted) {
+        return of(new LegId(posted.entry().checkout(), posted.entry().seller()), posted);
+    }
+
+    private static Funds of(LegId leg, PostedEntry posted) {
         Entry sale = posted.entry();
         return new Funds(
-                sale.checkout(),
-                sale.seller(),
+                leg.checkout(),
+                leg.seller(),
                 sale.currency(),
                 requireNonNull(sale.deferral()),
                 posted.postedAtMs(),
@@ -78,7 +82,7 @@ public record Funds(
     /** Reads any record that has a leg's funds, on either kind of shard. */
     public static Funds in(ShardHistory.Item item) {
         return switch (item.kind()) {
-            case Stored.DEFERRED_SALE -> of(EntryRecord.read(item));
+            case Stored.DEFERRED_SALE -> of(LegId.inKey(item.key()), EntryRecord.readWithoutIds(item));
             case Stored.RELEASE -> {
                 PostedEntry posted = EntryRecord.read(item);
                 Entry entry = posted.entry();
