@@ -342,6 +342,11 @@ public final class ClusterClock {
         }
 
         @Override
+        public long recentMs() {
+            return loop.recentMs();
+        }
+
+        @Override
         public long cpuUs() {
             return loop.cpuUs();
         }

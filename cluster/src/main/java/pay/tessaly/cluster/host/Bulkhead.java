@@ -44,8 +44,13 @@ public final class Bulkhead implements Executor {
     /** Runs work that any of the reactor's leaders may have asked for, such as a timer's or an answer's. */
     @Override
     public void execute(Runnable work) {
+        accept(Runnable::run, work);
+    }
+
+    /** Like {@link #execute}, for a callback. */
+    public <T extends @Nullable Object> void accept(Consumer<T> callback, T value) {
         try {
-            work.run();
+            callback.accept(value);
         } catch (Dismissal dismissal) {
             throw dismissal;
         } catch (RuntimeException | StackOverflowError | AssertionError bug) {
@@ -55,7 +60,7 @@ public final class Bulkhead implements Executor {
     }
 
     public <T extends @Nullable Object> Consumer<T> around(Consumer<T> callback) {
-        return value -> execute(() -> callback.accept(value));
+        return value -> accept(callback, value);
     }
 
     /** The reactor's loop, with each task run by {@link #execute}. */
@@ -103,6 +108,11 @@ public final class Bulkhead implements Executor {
         @Override
         public long mostMsSince(long thenWallMs) {
             return loop.mostMsSince(thenWallMs);
+        }
+
+        @Override
+        public long recentMs() {
+            return loop.recentMs();
         }
 
         @Override

@@ -8,6 +8,14 @@ public interface Loop extends Executor {
     /** A clock that never jumps, and means nothing on another node. */
     long nowMs();
 
+    /**
+     * What {@link #nowMs} gave a few calls ago, and since the loop last slept. It costs next to nothing, and is for meters and
+     * timeouts. It misses a freeze of the process, so no lease may rest on it.
+     */
+    default long recentMs() {
+        return nowMs();
+    }
+
     /** The time of day. It may jump, so it is for showing and for timeouts, never for safety. */
     long wallMs();
 

@@ -12,12 +12,18 @@ import pay.tessaly.cluster.host.Loop;
 /** A {@link Loop} on a Netty event loop, so that sockets and shards share their threads. */
 public final class NettyLoop implements Loop {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final int USES_OF_A_READING = 16;
 
     private final EventLoop loop;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
+    private long recentMs;
+    private int recentUsesLeft;
+
+    /** @param loop one of {@link ReactorIo#newLoops} */
     public NettyLoop(EventLoop loop) {
         this.loop = loop;
+        loop.execute(() -> ReactorIo.beforeEachWait(() -> recentUsesLeft = 0));
     }
 
     @Override
@@ -38,6 +44,15 @@ public final class NettyLoop implements Loop {
     @Override
     public long nowMs() {
         return System.nanoTime() / 1_000_000;
+    }
+
+    @Override
+    public long recentMs() {
+        if (--recentUsesLeft < 0) {
+            recentUsesLeft = USES_OF_A_READING;
+            recentMs = nowMs();
+        }
+        return recentMs;
     }
 
     @Override

@@ -29,6 +29,7 @@ public final class ReactorIo implements IoHandler {
 
     private final IoHandler all;
     private final IoHandler peers;
+    private Runnable beforeWait = () -> {};
     private boolean holdsHttp;
 
     private ReactorIo(ThreadAwareExecutor loop) {
@@ -53,6 +54,11 @@ public final class ReactorIo implements IoHandler {
         io.all.run(new NoWait());
     }
 
+    /** It acts on the calling reactor. */
+    static void beforeEachWait(Runnable task) {
+        Objects.requireNonNull(OF_THREAD.get()).beforeWait = task;
+    }
+
     @Override
     public void initialize() {
         OF_THREAD.set(this);
@@ -62,6 +68,7 @@ public final class ReactorIo implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
+        beforeWait.run();
         return (holdsHttp ? peers : all).run(context);
     }
 

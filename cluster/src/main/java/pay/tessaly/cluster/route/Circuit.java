@@ -2,6 +2,7 @@ package pay.tessaly.cluster.route;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
@@ -33,10 +34,22 @@ final class Circuit {
     /** The last probe, until it is turned away. */
     private @Nullable Call unanswered;
 
+    private @Nullable Route lastRoute;
+
+    private record Route(Placement placement, int replicaId, String address) {}
+
     Circuit(int shard, Loop loop, View view) {
         this.shard = shard;
         this.loop = loop;
         this.view = view;
+    }
+
+    String addressOf(int replica) {
+        Placement placement = view.newest();
+        if (lastRoute == null || lastRoute.placement != placement || lastRoute.replicaId != replica) {
+            lastRoute = new Route(placement, replica, placement.address(shard, replica));
+        }
+        return lastRoute.address;
     }
 
     boolean isOpen() {

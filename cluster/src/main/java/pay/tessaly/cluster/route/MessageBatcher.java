@@ -16,7 +16,7 @@ public final class MessageBatcher {
     private static final int FULL_PACKET_BYTES = 1 << 20;
 
     /** A buffer that has grown beyond this isn't kept, or each peer's would come to be as large as the largest packet. */
-    private static final int MAX_SPARE_BYTES = 256 << 10;
+    static final int MAX_SPARE_BYTES = 256 << 10;
 
     /** Well above what heartbeats come to. Below it, waiting would gather little. */
     private static final double BUSY_MESSAGES_PER_S = 500;

@@ -16,6 +16,6 @@ final class Pace {
     private Pace() {}
 
     static boolean appliesTo(View view) {
-        return view.hasPlacement() && view.placement().members().size() >= MIN_NODES;
+        return view.memberCount() >= MIN_NODES;
     }
 }

@@ -1,7 +1,6 @@
 package pay.tessaly.cluster.route;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Bulkhead;
 import pay.tessaly.cluster.host.Loop;
@@ -50,13 +50,14 @@ public final class Router {
     private final Relay relay;
     private final View view;
     private final Bulkhead bulkhead;
-    private final Long2ObjectLinkedOpenHashMap<Call> calls = new Long2ObjectLinkedOpenHashMap<>();
+    private final OpenCalls calls = new OpenCalls();
     private final Int2ObjectOpenHashMap<Circuit> circuits = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Long> leaderlessSinceMs = new HashMap<>();
 
     /** Starts anywhere, so that an answer meant for this node's last run matches no call of this one. */
     private long nextId;
 
+    private Encoder scratch = new Encoder();
     private boolean sweeping;
     private boolean releasing;
 
@@ -109,11 +110,20 @@ public final class Router {
         // The other answers may change the node's files or its membership, which no election would mend.
         Consumer<Answer> then =
                 type == Message.Type.FETCH || shard == Shard.DIRECTORY_ID ? reply : bulkhead.around(reply);
-        Call call =
-                new Call(nextId++, type, circuit, body.toBytes(), holdMs, loop.nowMs() + holdMs + DEADLINE_MS, then);
-        calls.put(call.id, call);
+        byte[] bytes = encode(body);
+        Call call = new Call(nextId++, type, circuit, bytes, holdMs, loop.recentMs() + holdMs + DEADLINE_MS, then);
+        calls.add(call);
         sweepLater();
         return call;
+    }
+
+    private byte[] encode(Encodable body) {
+        body.write(scratch.clear());
+        byte[] bytes = scratch.toBytes();
+        if (bytes.length > MessageBatcher.MAX_SPARE_BYTES) {
+            scratch = new Encoder();
+        }
+        return bytes;
     }
 
     private Circuit circuitOf(int shard) {
@@ -161,7 +171,7 @@ public final class Router {
 
     private void send(Call call, int replicaId) {
         call.replicaId = replicaId;
-        send(call, view.newest().address(call.shard(), replicaId));
+        send(call, call.circuit.addressOf(replicaId));
     }
 
     private void send(Call call, String address) {
@@ -169,7 +179,7 @@ public final class Router {
         call.sends++;
         call.undecided++;
         call.address = address;
-        call.overdueAtMs = loop.nowMs() + call.holdMs + OVERDUE_MS;
+        call.overdueAtMs = loop.recentMs() + call.holdMs + OVERDUE_MS;
         call.firstLaterId = nextId;
         call.answersSeen = call.circuit.answers();
         int caller = relayed ? reactor + RELAYED : reactor;
@@ -218,7 +228,7 @@ public final class Router {
         switch (answer) {
             case Answer.Ok ok -> {
                 onServed(call, from, true);
-                calls.remove(call.id);
+                calls.remove(call);
                 try {
                     call.reply.accept(call.undecided > 1 && call.turnedDown.test(ok) ? new Answer.Unknown() : answer);
                 } catch (MalformedException wrong) {
@@ -310,7 +320,7 @@ public final class Router {
         long nowMs = loop.nowMs();
         leaderlessSinceMs.keySet().removeIf(shard -> view.target(shard) != Shard.NO_REPLICA_ID);
         Map<Circuit, Call> probes = new LinkedHashMap<>();
-        for (Call call : calls.values().toArray(new Call[0])) {
+        for (Call call : calls.all()) {
             if (nowMs >= call.deadlineMs) {
                 giveUp(call, noLeader(call));
             } else if (call.type != Message.Type.FETCH) {
@@ -322,7 +332,7 @@ public final class Router {
             }
         }
         probes.values().forEach(this::route);
-        if (!calls.isEmpty() || !leaderlessSinceMs.isEmpty()) {
+        if (calls.size() > 0 || !leaderlessSinceMs.isEmpty()) {
             sweepLater();
         }
     }
@@ -349,7 +359,7 @@ public final class Router {
     }
 
     private void giveUp(Call call, Answer refusal) {
-        calls.remove(call.id);
+        calls.remove(call);
         Answer answer = call.type == Message.Type.WRITE && call.undecided > 0 ? new Answer.Unknown() : refusal;
         loop.execute(() -> call.reply.accept(answer));
     }

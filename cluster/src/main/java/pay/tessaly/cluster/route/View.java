@@ -26,7 +26,7 @@ public final class View {
     /** A later placement shares these with the earlier ones, so that no reactor's word is lost while shards are added. */
     private record Hint(AtomicInteger witnessed, AtomicInteger guessed) {}
 
-    private record Known(Placement placement, Placement newest, List<Hint> hints) {}
+    private record Known(Placement placement, Placement newest, List<Hint> hints, int memberCount) {}
 
     private final Map<Integer, ReplicaStatus> replicas = new ConcurrentHashMap<>();
     private final NodeHealth health = new NodeHealth();
@@ -63,6 +63,12 @@ public final class View {
         return last;
     }
 
+    /** By the saved placement, and 0 without one. */
+    int memberCount() {
+        Known now = known;
+        return now == null ? 0 : now.memberCount;
+    }
+
     public long clusterId() {
         return hasPlacement() ? placement().clusterId() : NO_CLUSTER;
     }
@@ -78,7 +84,7 @@ public final class View {
                 .skip(hints.size())
                 .forEach(shard ->
                         hints.add(new Hint(new AtomicInteger(NOT_WITNESSED), new AtomicInteger(shard.preferred()))));
-        known = new Known(saved, newest.at(saved.level()), hints);
+        known = new Known(saved, newest.at(saved.level()), hints, saved.members().size());
     }
 
     private Hint hint(int shard) {
