@@ -84,7 +84,8 @@ public final class View {
                 .skip(hints.size())
                 .forEach(shard ->
                         hints.add(new Hint(new AtomicInteger(NOT_WITNESSED), new AtomicInteger(shard.preferred()))));
-        known = new Known(saved, newest.at(saved.level()), hints, saved.members().size());
+        known = new Known(
+                saved, newest.at(saved.level()), hints, saved.members().size());
     }
 
     private Hint hint(int shard) {

@@ -1,6 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +16,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.base.Invariant;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.Priority;
@@ -49,7 +47,7 @@ public final class CallDispatcher {
     private final Loop loop;
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
-    private final ObjectOpenHashSet<InFlightCall> open = new ObjectOpenHashSet<>();
+    private final CallTable open = new CallTable();
     private final Encoder scratch = new Encoder();
     private final Pauses pauses;
     private final LeaseWaiters leaseWaiters;
@@ -72,6 +70,8 @@ public final class CallDispatcher {
     private StrayCallbacks onStrayAuthorization = (_, _, _) -> {};
     private Consumer<Outcome> onHoldShown = _ -> {};
     private Consumer<String> onPossibleTwin = _ -> {};
+    private @Nullable InFlightCall newest;
+    private @Nullable GatewayCall newestUnpacked;
     private long latestDateMs;
     private boolean ended;
 
@@ -200,11 +200,19 @@ public final class CallDispatcher {
     private InFlightCall add(GatewayCall call, CallSafety.Origin origin, long ageMs) {
         InFlightCall inFlightCall = new InFlightCall(this, call, origin, ageMs);
         latestDateMs = Math.max(latestDateMs, call.sinceMs());
-        Invariant.check(open.add(inFlightCall), "an attempt opens once");
+        open.add(call.ref(), inFlightCall);
+        newest = inFlightCall;
+        newestUnpacked = call;
         if (call.ref().kind() == OperationRef.Kind.VOID) {
             openVoids.merge(call.ref().owner(), 1, Integer::sum);
         }
         return inFlightCall;
+    }
+
+    /** Nearly every call is sent before the next one opens. */
+    @SuppressWarnings("ReferenceEquality")
+    GatewayCall unpack(InFlightCall call) {
+        return call == newest && newestUnpacked != null ? newestUnpacked : call.call();
     }
 
     /**
@@ -218,20 +226,21 @@ public final class CallDispatcher {
     /** The call's outcome is committed. It may have come by a callback. */
     public void settled(OperationRef ref) {
         briefings.settled(ref);
-        InFlightCall inFlightCall = find(ref);
+        InFlightCall inFlightCall = open.remove(ref);
         if (inFlightCall != null) {
             if (inFlightCall.proposed == null) {
                 // It has ended by a challenge, or by an earlier leader's word.
                 noteTwin(inFlightCall);
             }
-            open.remove(inFlightCall);
             if (ref.kind() == OperationRef.Kind.VOID) {
                 openVoids.computeIfPresent(ref.owner(), (_, count) -> count == 1 ? null : count - 1);
             }
             gatherer.release(inFlightCall);
             inFlightCall.end(true);
-            // They didn't open, so the checkout is being undone, and will look for them after its void.
-            inFlightCall.earlyCaptures.forEach(capture -> settled(capture.ref()));
+            if (!inFlightCall.earlyCaptures.isEmpty()) {
+                // They didn't open, so the checkout is being undone, and will look for them after its void.
+                inFlightCall.earlyCaptures.forEach(capture -> settled(capture.ref()));
+            }
         }
     }
 
@@ -251,7 +260,7 @@ public final class CallDispatcher {
 
     @Nullable
     InFlightCall find(OperationRef ref) {
-        return open.get(new PackedCall(ref, scratch));
+        return open.find(ref);
     }
 
     /** Those whose outcome isn't known yet. */
@@ -262,7 +271,7 @@ public final class CallDispatcher {
     }
 
     public void forEachCall(Consumer<GatewayCall> action) {
-        open.forEach(inFlightCall -> action.accept(inFlightCall.call()));
+        open.stream().forEach(inFlightCall -> action.accept(inFlightCall.call()));
     }
 
     /** Only the leader knows the gateway's id of an operation that is pending. */
@@ -330,7 +339,7 @@ public final class CallDispatcher {
 
     private void noteTwin(InFlightCall inFlightCall) {
         if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.mayHaveRunTwice()) {
-            onPossibleTwin.accept(inFlightCall.ref().owner());
+            onPossibleTwin.accept(inFlightCall.owner);
         }
     }
 
@@ -377,8 +386,9 @@ public final class CallDispatcher {
      */
     public void end(Consumer<Briefing> toSuccessor, Consumer<Briefing.Refusal> refusals, AtomicInteger lastAnswers) {
         ended = true;
-        briefings.give(open, toSuccessor, refusals, lastAnswers);
-        open.forEach(inFlightCall -> {
+        List<InFlightCall> left = open.stream().toList();
+        briefings.give(left, toSuccessor, refusals, lastAnswers);
+        left.forEach(inFlightCall -> {
             gatherer.release(inFlightCall);
             inFlightCall.end(false);
         });

@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.http.Prefetchable;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
@@ -13,12 +14,20 @@ import pay.tessaly.money.saga.Outcome;
  * ends the gathering. Nothing depends on it: a success that is lost is asked for again.
  */
 final class CaptureGatherer {
+    /** A seller's id and an operation's. */
+    private static final int USUAL_LEG_BYTES = 80;
+
     /** The captures of one checkout, on their first try. */
-    static final class Group {
+    static final class Group implements Prefetchable {
         private @Nullable Encoder successes;
         private int gathered;
         private int awaited;
         private boolean gathering = true;
+
+        @Override
+        public @Nullable Object nextToFetch() {
+            return successes == null ? null : successes.array();
+        }
     }
 
     private final Consumer<Command> commit;
@@ -51,7 +60,7 @@ final class CaptureGatherer {
         if (!inFlightCall.isOver()) {
             inFlightCall.succeed();
             if (group.successes == null) {
-                group.successes = new Encoder();
+                group.successes = new Encoder(USUAL_LEG_BYTES * group.awaited);
             }
             CheckoutCommand.Captured.writeLeg(outcome, group.successes);
             if (++group.gathered == group.awaited) {
@@ -71,7 +80,7 @@ final class CaptureGatherer {
         group.successes = null;
         group.gathering = false;
         if (successes != null) {
-            commit.accept(CheckoutCommand.Captured.of(inFlightCall.ref().owner(), group.gathered, successes));
+            commit.accept(CheckoutCommand.Captured.of(inFlightCall.owner, group.gathered, successes));
         }
     }
 }

@@ -63,11 +63,11 @@ enum Fingerprint {
         long mixed = hash;
         int at = 0;
         for (; at <= text.length - Long.BYTES; at += Long.BYTES) {
-            mixed = HashCommon.murmurHash3(mixed ^ (long) WORD.get(text, at));
+            mixed = HashCommon.mix(mixed ^ (long) WORD.get(text, at));
         }
-        long rest = text.length;
-        for (; at < text.length; at++) {
-            rest = rest << Byte.SIZE | (text[at] & 0xFF);
+        long rest = at > 0 ? (long) WORD.get(text, text.length - Long.BYTES) : text.length;
+        for (int i = 0; at == 0 && i < text.length; i++) {
+            rest = rest << Byte.SIZE | (text[i] & 0xFF);
         }
         return HashCommon.murmurHash3(mixed ^ rest) + text.length;
     }

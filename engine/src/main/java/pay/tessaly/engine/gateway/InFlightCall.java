@@ -42,7 +42,6 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     @Nullable
     Outcome proposed;
 
-    CaptureGatherer.@Nullable Group group;
     CallCounts.State state = CallCounts.State.ACTIVE;
 
     /** Null until something has gone wrong, unless another may have used the key. */
@@ -206,7 +205,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             dispatcher.leaseWaiters().add(this);
             return false;
         }
-        GatewayCall call = call();
+        GatewayCall call = dispatcher.unpack(this);
         if (dispatcher.waitsForVoid(call.ref())) {
             requeueAfter(RetrySchedule.FIRST_PAUSE_MS);
             return false;

@@ -1,56 +1,63 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.http.Prefetchable;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
- * A gateway call as one array. A busy node has tens of thousands open, and a collection pauses for as long as it takes
- * to copy their objects. Two are equal if their refs are.
+ * A gateway call as one array, beside the owner's id that it shares with its siblings. A busy node has tens of thousands open,
+ * and a collection pauses for as long as it takes to copy their objects.
  */
-class PackedCall {
+class PackedCall implements Prefetchable {
     final OperationRef.Kind kind;
-    private final byte[] bytes;
-    private final int refBytes;
+    final String owner;
+    CaptureGatherer.@Nullable Group group;
     private final int hash;
-
-    /** Stands for the ref's call in a look-up. */
-    PackedCall(OperationRef ref, Encoder scratch) {
-        this(ref, _ -> {}, scratch);
-    }
+    private final byte[] row;
 
     PackedCall(GatewayCall call, Encoder scratch) {
-        this(call.ref(), call::writeTerms, scratch);
-    }
-
-    private PackedCall(OperationRef ref, Encodable rest, Encoder scratch) {
-        ref.write(scratch.clear());
-        refBytes = scratch.size();
-        rest.write(scratch);
-        bytes = scratch.toBytes();
+        OperationRef ref = call.ref();
         kind = ref.kind();
+        owner = ref.owner();
         hash = ref.hashCode();
+        call.writeTerms(scratch.clear().text(ref.part()).number(ref.attempt()));
+        row = scratch.toBytes();
     }
 
     final OperationRef ref() {
-        return OperationRef.read(new Decoder(bytes));
+        return readRef(new Decoder(row));
     }
 
     final GatewayCall call() {
-        Decoder in = new Decoder(bytes);
-        return GatewayCall.readTerms(OperationRef.read(in), in);
+        Decoder in = new Decoder(row);
+        return GatewayCall.readTerms(readRef(in), in);
+    }
+
+    private OperationRef readRef(Decoder in) {
+        return new OperationRef(kind, owner, in.text(), in.count());
+    }
+
+    /** For a ref with its own owner. */
+    final boolean isNamedBy(OperationRef ref) {
+        Decoder in = new Decoder(row);
+        return kind == ref.kind() && in.takeTextEquals(ref.part()) && in.count() == ref.attempt();
+    }
+
+    /** Reading the row's length fetches that too. */
+    @Override
+    public final @Nullable Object nextToFetch() {
+        return row.length > 0 ? group : null;
     }
 
     @Override
     public final boolean equals(Object other) {
-        return other instanceof PackedCall that
-                && hash == that.hash
-                && Arrays.equals(bytes, 0, refBytes, that.bytes, 0, that.refBytes);
+        return this == other;
     }
 
+    /** That of its ref, so that a set of calls has the same order in every run. */
     @Override
     public final int hashCode() {
         return hash;

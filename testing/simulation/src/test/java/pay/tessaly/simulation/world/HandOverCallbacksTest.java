@@ -90,7 +90,7 @@ class HandOverCallbacksTest {
             time.afterMs(i, () -> world.client().insist("PUT", checkout(i), order, _ -> {}));
         });
         // The first poll would end the wait for a sibling, so the callbacks must come before it.
-        time.passMs(legs == 1 ? 10_000 : 1500);
+        time.passMs(legs == 1 ? 10_000 : 600);
         Map<String, OperationRecord> captures = world.gateway().operations().stream()
                 .filter(each -> each.type() == OperationType.CAPTURE)
                 .collect(Collectors.toMap(each -> String.valueOf(each.seller()), each -> each));
