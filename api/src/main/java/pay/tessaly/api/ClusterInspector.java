@@ -62,11 +62,12 @@ public final class ClusterInspector {
             onFirstReactor(
                     exchange,
                     reply -> census.startWithout(name, reply),
-                    _ -> exchange.json(
-                            200,
-                            json -> json.writeStringProperty("name", name)
-                                    .writePOJOProperty("shards", stopped)
-                                    .writeStringProperty("warning", WARNING)));
+                    _ -> new AdminActs(exchange)
+                            .file(() -> exchange.json(
+                                    200,
+                                    json -> json.writeStringProperty("name", name)
+                                            .writePOJOProperty("shards", stopped)
+                                            .writeStringProperty("warning", WARNING))));
         });
     }
 

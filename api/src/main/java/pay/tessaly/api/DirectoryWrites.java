@@ -1,8 +1,6 @@
 package pay.tessaly.api;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -11,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Member;
@@ -19,7 +16,6 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.http.Request;
-import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.saga.Act;
 
 /**
@@ -33,13 +29,6 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
     private static final long POLL_MS = 5;
     private static final int MAX_POLLS = 200;
     private static final int MAX_REVISIONS = 20;
-
-    /** The ledger may be down, as when an operator pauses intake. The audit log then gets the change later. */
-    private static final long FILING_MS = 500;
-
-    /** What the audit log calls the things under each path. The steps of backups and restores aren't in it. */
-    private static final Map<String, String> AUDITED = Map.of(
-            "keys", "key", "webhooks", "webhook", "gateways", "gateway", "gateway", "gateway", "intake", "intake");
 
     public DirectoryWrites(Exchange exchange) {
         this(exchange, "");
@@ -83,9 +72,10 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
                         && each.getValue().equals(read.settings().get(each.getKey())));
         Act act = isInEffect ? null : act();
         if (act != null) {
-            all.put(SettingActs.nameFor(id), SettingActs.valueOf(act));
+            all.put(settingOf(act, id), SettingActs.valueOf(act));
         }
-        Runnable onceSaved = act == null ? then : () -> file(SettingActs.nameFor(id), act, then);
+        // The home shard would file it anyway. Doing so here too lets the caller read it in the audit log at once.
+        Runnable onceSaved = act == null ? then : () -> new AdminActs(exchange).file(settingOf(act, id), act, then);
         write(new DirectoryCommand.Revise(id, prefix, read.settingsUnder(prefix), all), answer -> {
             long version = answer.number();
             await(
@@ -95,44 +85,26 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
         });
     }
 
-    /** Null if the audit log doesn't take this request. A path's last word, such as {@code pause}, says what is done. */
     private @Nullable Act act() {
-        Target target = exchange.target();
-        String thing = AUDITED.get(target.segment(2));
-        if (subject == null
-                || thing == null
-                || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
-            return null;
-        }
-        String done = switch (exchange.request().method()) {
-            case "PUT" -> "changed";
-            case "DELETE" -> thing.equals("key") ? "revoked" : "removed";
-            default -> subject.isEmpty() ? target.segment(4).replaceFirst("e?$", "ed") : "created";
-        };
-        return Act.of(thing + '.' + done, subject.isEmpty() ? target.segment(3) : subject)
-                .by(Requesters.of(exchange));
+        return subject == null ? null : new AdminActs(exchange).act(subject);
     }
 
-    /** The home shard would file it anyway. Doing so here too lets the caller read it in the audit log at once. */
-    private void file(String setting, Act act, Runnable then) {
-        ArrayDeque<Runnable> waiting = new ArrayDeque<>(List.of(then));
-        Runnable once = () -> {
-            if (!waiting.isEmpty()) {
-                exchange.run(waiting.remove());
-            }
-        };
-        exchange.reactor().loop().schedule(FILING_MS, once);
-        exchange.reactor()
-                .router()
-                .write(SettingActs.homeShard(exchange.placement()), AuditLog.file(setting, act), _ -> once.run());
+    /** A step of a restore makes several changes, and can be repeated. It is listed once. */
+    private String settingOf(Act act, long change) {
+        boolean isStep = exchange.target().segment(2).equals("restore");
+        return SettingActs.nameFor(
+                isStep ? exchange.placement().clusterId() ^ act.id().hashCode() : change);
     }
 
     public void setState(String node, Member.State state, Runnable then) {
+        long id = idFor(node);
+        Act act = act();
+        Map<String, String> named = act == null ? Map.of() : Map.of(settingOf(act, id), SettingActs.valueOf(act));
         exchange.reactor()
                 .router()
                 .write(
                         Shard.DIRECTORY_ID,
-                        new DirectoryCommand.SetState(idFor(node), node, state),
+                        new DirectoryCommand.SetState(id, node, state, named),
                         ok -> !ok.body().text().isEmpty(),
                         answer -> exchange.run(() -> {
                             String obstacle = Exchange.body(answer).text();

@@ -26,9 +26,9 @@ public final class Requesters {
         return isKept(exchange) ? Signature.sign(of(exchange), command) : command;
     }
 
-    /** For the captures and releases of legs, which a shop's own system makes by the million. */
-    public static Encodable signIfActed(Exchange exchange, Encodable command) {
-        return exchange.request().headers().get(ACTOR) == null ? command : sign(exchange, command);
+    /** For a step that a shop's own system takes by the million. If the order's key asks alone, the order's record names who did it. */
+    public static Encodable signUnlessBy(String usualKey, Exchange exchange, Encodable command) {
+        return of(exchange).equals(Requester.of(usualKey, "")) ? command : sign(exchange, command);
     }
 
     public static void write(Requester requester, JsonGenerator json) {

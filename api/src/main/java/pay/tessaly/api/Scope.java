@@ -16,7 +16,9 @@ public enum Scope {
     /** Finds, reads, cancels and refunds checkouts. It can't charge a card, see its token or read the ledger. */
     SUPPORT,
     /** Only {@code /metrics}, since a scraper's key lies in a configuration file. */
-    METRICS;
+    METRICS,
+    /** The events, without card tokens, and the journal. For a warehouse. */
+    EXPORT;
 
     private static final Set<String> SUPPORT_READS =
             Set.of("/v1/session", "/v1/search/checkouts", "/v1/recent-checkouts", "/v1/stuck-checkouts");
@@ -48,6 +50,7 @@ public enum Scope {
             case FINANCE, READ_ONLY, ADMIN -> true;
             case CHECKOUT -> isAboutOneCheckout(path);
             case SUPPORT -> (isAboutOneCheckout(path) && !path.endsWith("/funds")) || SUPPORT_READS.contains(path);
+            case EXPORT -> path.equals("/v1/events") || path.equals("/v1/journal");
             case METRICS -> path.equals("/metrics");
         };
     }

@@ -31,7 +31,7 @@ public final class Views {
     public static BiConsumer<Checkout, JsonGenerator> checkoutFor(Exchange exchange) {
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         return switch (exchange.key().scope()) {
-            case SUPPORT, METRICS -> (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
+            case SUPPORT, METRICS, EXPORT -> (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
             case READ_ONLY, FINANCE -> (checkout, json) -> checkoutWithToken(checkout, roster, json);
             case CHECKOUT, ADMIN -> (checkout, json) -> checkout(checkout, roster, json);
         };

@@ -16,8 +16,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.client.Checkout;
 import pay.tessaly.client.Connection;
+import pay.tessaly.client.Event;
+import pay.tessaly.client.EventPage;
+import pay.tessaly.client.EventSelection;
 import pay.tessaly.client.Retries;
+import pay.tessaly.client.Tessaly;
 import pay.tessaly.client.TessalyException;
 import pay.tessaly.client.Wait;
 import tools.jackson.databind.JsonNode;
@@ -144,6 +149,31 @@ class CartsIT {
         }
         assertThat(admin.send("GET", "/v1/audit?key=limited", "").json().path("events"))
                 .hasSize(1);
+    }
+
+    @Test
+    void anExportKeyReadsOneTypeInPartsAndSeesNoToken() throws Exception {
+        String hold = ORDER.formatted("{'seller':'h','amount':700}").replace("'legs'", "'capture':'manual','legs'");
+        admin.sendAndWait("PUT", "/v1/checkouts/held", "", json(hold), Wait.untilAuthorized(Duration.ofMinutes(2)));
+        try (Connection export = withKey("{'name':'warehouse','scope':'export'}")) {
+            List<Event> events = new ArrayList<>();
+            for (int part = 0; part < 3; part++) {
+                var wanted = EventSelection.ofTypes("checkout.authorized", "leg.declined")
+                        .part(part, 3);
+                var page = new EventPage(List.of(), "", true);
+                while (page.more()) {
+                    page = new Tessaly(export).readEvents(wanted, page.next());
+                    events.addAll(page.events());
+                }
+            }
+            assertThat(events)
+                    .extracting(event -> event.dataAs(Checkout.class).id())
+                    .containsExactly("held");
+            assertThat(events.toString()).doesNotContain("tok_visa");
+            assertRefused(403, export, "GET", "/v1/checkouts/held", "");
+            assertRefused(422, export, "GET", "/v1/events?types=checkout.authorised", "");
+            assertRefused(422, export, "GET", "/v1/events?parts=2&part=2", "");
+        }
     }
 
     @Test

@@ -196,6 +196,13 @@ public final class Tessaly implements AutoCloseable {
         forEach(target, "entries", JournalEntry.class, action);
     }
 
+    /** @param after a page's {@link EventPage#next}, empty for the first event, or {@code now} */
+    public EventPage readEvents(EventSelection wanted, String after) throws TessalyException, InterruptedException {
+        String target = Paths.path("/v1/events?limit=1000&after={}&types={}", after, String.join(",", wanted.types()))
+                + "&part=" + wanted.part() + "&parts=" + wanted.parts();
+        return JSON.readValue(connection.send("GET", target, "").text(), EventPage.class);
+    }
+
     /** Follows a list to its end. The target has a query already. */
     private <T> void forEach(String target, String field, Class<T> type, Consumer<T> action)
             throws TessalyException, InterruptedException {

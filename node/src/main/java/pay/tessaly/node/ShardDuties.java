@@ -113,7 +113,7 @@ record ShardDuties(
                                 config.seal(),
                                 receivers,
                                 event -> EventViews.forWebhook(
-                                        event, site.gateways().roster())));
+                                        event, site.reactor().view().newest())));
     }
 
     @Override

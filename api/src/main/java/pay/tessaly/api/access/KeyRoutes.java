@@ -51,7 +51,10 @@ public final class KeyRoutes {
         String name = body.id("name");
         Scope scope = Scope.of(body.text("scope"));
         if (scope == null) {
-            throw body.invalid("scope", "must be checkout, support, finance, read-only, metrics or admin");
+            throw body.invalid("scope", "must be checkout, support, finance, read-only, export, metrics or admin");
+        }
+        if (scope == Scope.EXPORT) {
+            exchange.requireLevel(FeatureLevel.V0_5);
         }
 
         byte[] random = new byte[KEY_BYTES];

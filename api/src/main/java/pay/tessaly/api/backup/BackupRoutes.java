@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.api.AdminActs;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
@@ -54,7 +55,7 @@ public final class BackupRoutes {
                 holds -> {
                     Runnable done = () -> {
                         LOG.info("the key {} began a backup", exchange.keyName());
-                        answer(exchange, manifest.toBytes());
+                        new AdminActs(exchange).file(() -> answer(exchange, manifest.toBytes()));
                     };
                     ToLongFunction<Shard> ids = shard -> shard.kind().equals(ShardKinds.CHECKOUT)
                             ? holds.get(shard.index()).number()

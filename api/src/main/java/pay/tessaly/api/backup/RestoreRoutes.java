@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.api.AdminActs;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -153,11 +154,16 @@ public final class RestoreRoutes {
         UnsentTransfers.fail(
                 exchange,
                 keys,
-                found -> exchange.json(
-                        200,
-                        json -> json.writeNumberProperty(
-                                        "failed", found.failed().size())
-                                .writeNumberProperty("waiting", found.waiting().size())));
+                found -> new AdminActs(exchange)
+                        .fileIf(
+                                !found.failed().isEmpty(),
+                                () -> exchange.json(
+                                        200,
+                                        json -> json.writeNumberProperty(
+                                                        "failed", found.failed().size())
+                                                .writeNumberProperty(
+                                                        "waiting",
+                                                        found.waiting().size()))));
     }
 
     private static boolean isKey(String text) {

@@ -7,7 +7,10 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.gateway.ManualSettlement.Report;
@@ -16,7 +19,10 @@ import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.part.AuditLog;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Requester;
 
 /** Lets an operator settle a gateway call that is stuck. */
 final class SettleRoute {
@@ -35,6 +41,7 @@ final class SettleRoute {
         String reference = body.text("reference");
         ManualSettlement asked = parse(body, new References(exchange.placement().clusterName()));
         OperationRef ref = asked.ref();
+        Requester operator = Requesters.of(exchange);
         if (!body.has("attempt")) {
             LOG.atInfo()
                     .addKeyValue("reference", reference)
@@ -47,7 +54,32 @@ final class SettleRoute {
                         shard,
                         new Instruction.Settle(asked),
                         HOLD_MS,
-                        answer -> exchange.run(() -> show(exchange, asked, Report.read(Exchange.open(answer)))));
+                        answer -> exchange.run(() -> {
+                            Report report = Report.read(Exchange.open(answer));
+                            Problem problem = problemWith(asked, report);
+                            if (problem != null) {
+                                throw problem;
+                            }
+                            Act act = Act.of("call.settled_as_" + body.text("outcome"), reference);
+                            file(exchange, shard, act.by(operator), report);
+                        }));
+    }
+
+    /** On the payment's own shard, and before the answer. The word is repeated until the call has ended, and listed once. */
+    private static void file(Exchange exchange, int shard, Act act, Report report) {
+        if (exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
+            exchange.reactor()
+                    .router()
+                    .write(
+                            shard,
+                            AuditLog.file(act.type() + ' ' + report.attempt() + ' ' + act.id(), act),
+                            answer -> exchange.run(() -> {
+                                Exchange.open(answer instanceof Answer.Ok ? answer : new Answer.Unknown());
+                                show(exchange, report);
+                            }));
+        } else {
+            show(exchange, report);
+        }
     }
 
     private static ManualSettlement parse(Fields body, References references) {
@@ -81,11 +113,7 @@ final class SettleRoute {
         return new ManualSettlement(new OperationRef(named.kind(), named.owner(), named.part(), attempt), operation);
     }
 
-    private static void show(Exchange exchange, ManualSettlement asked, Report report) {
-        Problem problem = problemWith(asked, report);
-        if (problem != null) {
-            throw problem;
-        }
+    private static void show(Exchange exchange, Report report) {
         exchange.json(report.status() == Status.OPEN ? 202 : 200, json -> {
             json.writeStringProperty("status", Json.name(report.status()))
                     .writeNumberProperty("attempt", report.attempt());

@@ -6,17 +6,19 @@ import java.util.function.ToLongFunction;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FeedPager;
+import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.backoffice.events.EventPage;
 import pay.tessaly.backoffice.events.EventQuery;
+import pay.tessaly.backoffice.events.EventTypes;
 import pay.tessaly.backoffice.events.EventsEnd;
 import pay.tessaly.backoffice.events.Kin;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
@@ -27,16 +29,27 @@ public final class EventFeed implements FeedPager.Feed<Event> {
     public static final Route ROUTE = new Route("GET", "/v1/events", Route.Access.READ, EventFeed::handle);
 
     private static final int MAX_LIMIT = 1000;
+    private static final int MAX_PARTS = 1000;
     private static final int DEFAULT_LIMIT = 100;
 
     private final int knownShards;
+    private final List<String> types;
+    private final boolean isWhole;
 
-    EventFeed(int knownShards) {
+    EventFeed(int knownShards, List<String> types, boolean isWhole) {
+        this.types = types;
+        this.isWhole = isWhole;
         this.knownShards = knownShards;
     }
 
     private static void handle(Exchange exchange) {
         int limit = exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
+        int parts = exchange.target().whole("parts", 1, MAX_PARTS, 1);
+        int part = exchange.target().whole("part", 0, parts - 1, 0);
+        String named = exchange.target().parameter("types");
+        List<String> types = named == null || named.isEmpty()
+                ? allTypes(exchange)
+                : requireKnown(exchange, List.of(named.split(",", -1)));
         if ("now".equals(exchange.target().parameter("after"))) {
             readEnds(exchange, ends -> {
                 Cursor now =
@@ -44,14 +57,36 @@ public final class EventFeed implements FeedPager.Feed<Event> {
                 show(exchange, new FeedPager.Page<>(List.of(), now, false));
             });
         } else {
+            Placement placement = exchange.placement();
+            List<Shard> shards = ShardKinds.shards(placement);
             new FeedPager<>(
                             exchange,
-                            new EventFeed(exchange.placement().workingShards().size()),
-                            ShardKinds.shards(exchange.placement()),
-                            _ -> true,
+                            new EventFeed(placement.workingShards().size(), types, parts == 1),
+                            shards,
+                            index -> founderOf(shards.get(index).id(), placement) % parts == part,
                             limit)
                     .read(page -> show(exchange, page));
         }
+    }
+
+    /** A child is read with its parent, which has the earlier events of its checkouts. */
+    private static int founderOf(int shard, Placement placement) {
+        var split = placement.splits().thatMade(shard);
+        return split == null ? shard : founderOf(split.parent(), placement);
+    }
+
+    static List<String> allTypes(Exchange exchange) {
+        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5) ? EventTypes.ALL : EventTypes.BEFORE_0_5;
+    }
+
+    static List<String> requireKnown(Exchange exchange, List<String> types) {
+        if (!EventTypes.ALL.containsAll(types)) {
+            throw Problem.invalid("types", "must be among " + String.join(", ", EventTypes.ALL));
+        }
+        if (exchange.isRead() || !EventTypes.BEFORE_0_5.containsAll(types)) {
+            exchange.requireLevel(FeatureLevel.V0_5);
+        }
+        return types;
     }
 
     static void readEnds(Exchange exchange, Consumer<List<Long>> then) {
@@ -65,7 +100,7 @@ public final class EventFeed implements FeedPager.Feed<Event> {
 
     @Override
     public Encodable query(long position, int limit) {
-        return new EventQuery.From(position, limit);
+        return new EventQuery.From(position, limit, types);
     }
 
     @Override
@@ -94,7 +129,11 @@ public final class EventFeed implements FeedPager.Feed<Event> {
 
     @Override
     public void mustWait(Exchange exchange, List<Event> items, ToLongFunction<Shard> reached, Consumer<Boolean> then) {
-        new ReleaseOrder(exchange, this, reached).mustWait(items, then);
+        if (isWhole) {
+            new ReleaseOrder(exchange, this, reached).mustWait(items, then);
+        } else {
+            then.accept(false);
+        }
     }
 
     /** A child that this node has yet to learn of may have events too. */
@@ -110,7 +149,7 @@ public final class EventFeed implements FeedPager.Feed<Event> {
                     "events",
                     ReleaseOrder.beforeLaterRefunds(page.items()),
                     event -> event.view(
-                                    each -> EventViews.of(each, GatewayRoster.of(exchange.placement())),
+                                    each -> EventViews.forScope(exchange.key().scope(), each, placement),
                                     placement.settings())
                             .write(json));
             json.writeStringProperty("next", page.next().text(placement)).writeBooleanProperty("more", page.more());

@@ -6,19 +6,27 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.LegView;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.Views;
 import pay.tessaly.api.finance.PendingRoutes;
+import pay.tessaly.api.finance.RunRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
 import pay.tessaly.api.reconcile.LateFactRoute;
 import pay.tessaly.backoffice.events.Event;
+import pay.tessaly.backoffice.events.EventTypes;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.Run;
+import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.reconcile.Break;
@@ -33,17 +41,48 @@ public final class EventViews {
 
     private EventViews() {}
 
-    static Event.View of(Event event, GatewayRoster roster) {
-        return view(event, roster, (checkout, json) -> Views.checkout(checkout, roster, json));
+    static Event.View forScope(Scope scope, Event event, Placement placement) {
+        GatewayRoster roster = GatewayRoster.of(placement);
+        return view(
+                event,
+                placement,
+                scope == Scope.EXPORT
+                        ? (checkout, json) -> Views.checkoutWithoutToken(checkout, roster, json)
+                        : (checkout, json) -> Views.checkout(checkout, roster, json));
     }
 
+    /** For an event of a checkout shard. */
     static long timeOf(Event event) {
-        return of(event, GatewayRoster.in(Map.of())).atMs();
+        return view(event, GatewayRoster.in(Map.of()), (_, _) -> {}).atMs();
     }
 
     /** A webhook's receiver has shown no key, and a payment token can be charged again. */
-    public static Event.View forWebhook(Event event, GatewayRoster roster) {
-        return view(event, roster, (checkout, json) -> Views.checkoutForWebhook(checkout, roster, json));
+    public static Event.View forWebhook(Event event, Placement placement) {
+        GatewayRoster roster = GatewayRoster.of(placement);
+        return view(event, placement, (checkout, json) -> Views.checkoutForWebhook(checkout, roster, json));
+    }
+
+    private static Event.View view(Event event, Placement placement, BiConsumer<Checkout, JsonGenerator> showCheckout) {
+        GatewayRoster roster = GatewayRoster.of(placement);
+        if (event.kind() != Stored.FILED) {
+            return view(event, roster, showCheckout);
+        }
+        if (Finance.isFinishedRun(event.key())) {
+            Run run = Run.read(new Decoder(event.value()));
+            return new Event.View(
+                    EventTypes.RUN_FINISHED,
+                    event.key(),
+                    run.finishedAtMs(),
+                    json -> RunRoutes.show(roster, run, json));
+        }
+        PlacedEntry placed = PlacedEntry.read(new Decoder(event.value()));
+        int ledgerShard =
+                placement.owner(ShardKinds.LEDGER, placed.entry().seller()).index();
+        return new Event.View(
+                EventTypes.ADJUSTED,
+                event.key(),
+                placed.posted().postedAtMs(),
+                json -> Views.entry(ledgerShard, placed.position(), placed.posted(), roster, json));
     }
 
     private static Event.View view(
@@ -51,10 +90,10 @@ public final class EventViews {
         Decoder in = new Decoder(event.value());
         String key = event.key();
         return switch (event.kind()) {
-            case Stored.CHECKOUT -> {
+            case Stored.CHECKOUT, Stored.NEW_HOLD -> {
                 Checkout checkout = Checkout.read(key, in);
                 yield new Event.View(
-                        "checkout." + Json.name(checkout.phase()),
+                        checkout.isFinal() ? "checkout." + Json.name(checkout.phase()) : EventTypes.AUTHORIZED,
                         key,
                         checkout.changedAtMs(),
                         json -> showCheckout.accept(checkout, json));

@@ -14,8 +14,8 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.events.Delivery;
-import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.backoffice.events.EventQuery;
+import pay.tessaly.backoffice.events.EventTypes;
 import pay.tessaly.backoffice.events.Webhook;
 import pay.tessaly.backoffice.events.WebhookSuspension;
 import pay.tessaly.base.FeatureLevel;
@@ -53,10 +53,9 @@ public record WebhookRoutes(Seal seal) {
             // An older node can't call a host such as one with an underscore.
             exchange.requireLevel(FeatureLevel.V0_5);
         }
-        List<String> types = body.has("types") ? body.texts("types") : Event.TYPES;
-        if (!Event.TYPES.containsAll(types)) {
-            throw body.invalid("types", "must be among " + String.join(", ", Event.TYPES));
-        }
+        List<String> types = body.has("types")
+                ? EventFeed.requireKnown(exchange, body.texts("types"))
+                : EventFeed.allTypes(exchange);
         EventFeed.readEnds(exchange, ends -> {
             Webhook fresh = new Webhook(
                     id,
@@ -89,7 +88,10 @@ public record WebhookRoutes(Seal seal) {
         if (body.has("secret") && !body.text("secret").equals(kept)) {
             sealed = seal.close(secret(body));
         }
-        Webhook next = new Webhook(fresh.id(), fresh.url(), fresh.types(), sealed, known.createdAtMs(), known.starts());
+        // Its receiver may not expect the types that came after it.
+        List<String> types =
+                !body.has("types") && known.types().equals(EventTypes.BEFORE_0_5) ? known.types() : fresh.types();
+        Webhook next = new Webhook(fresh.id(), fresh.url(), types, sealed, known.createdAtMs(), known.starts());
         Map<String, String> changes = new TreeMap<>(WebhookSuspension.onMove(known, next, placement));
         changes.put(Webhook.settingName(next.id()), next.settingValue());
         return changes;

@@ -44,10 +44,12 @@ public final class PendingRoutes {
                 exchange.placement().owner(ShardKinds.CHECKOUT, id),
                 new Query.Find(id, Query.Until.KNOWN, 0),
                 found -> {
-                    requireDeferredSale(Checkout.read(id, found), seller);
+                    Checkout checkout = Checkout.read(id, found);
+                    requireDeferredSale(checkout, seller);
                     exchange.write(
                             Ledgers.of(exchange, seller),
-                            Requesters.signIfActed(exchange, new LedgerCommand.Release(id, seller)),
+                            Requesters.signUnlessBy(
+                                    checkout.requester().key(), exchange, new LedgerCommand.Release(id, seller)),
                             answer -> {
                                 if (!answer.flag()) {
                                     // An earlier copy of the command may yet arrive behind the sale.

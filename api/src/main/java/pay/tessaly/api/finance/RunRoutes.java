@@ -108,10 +108,14 @@ public final class RunRoutes {
     }
 
     private static void show(Exchange exchange, Run run, JsonGenerator json) {
+        show(GatewayRoster.of(exchange.placement()), run, json);
+    }
+
+    public static void show(GatewayRoster roster, Run run, JsonGenerator json) {
         String ending = run.canceled() ? "canceled" : "completed";
         String going = run.canceled() ? "canceling" : "running";
         json.writeStringProperty("id", run.id()).writeStringProperty("status", run.isFinal() ? ending : going);
-        show(exchange, run.terms(), json);
+        show(roster, run.terms(), json);
         Json.optional(json, "schedule", run.schedule());
         json.writeStringProperty("payout_id", Run.PAYOUT_PREFIX + run.id())
                 .writeStringProperty("created_at", Json.time(run.createdAtMs()));
@@ -207,8 +211,12 @@ public final class RunRoutes {
     }
 
     static void show(Exchange exchange, Terms terms, JsonGenerator json) {
+        show(GatewayRoster.of(exchange.placement()), terms, json);
+    }
+
+    private static void show(GatewayRoster roster, Terms terms, JsonGenerator json) {
         if (terms.gateway().isRecorded()) {
-            GatewayJson.write(terms.gateway(), "", GatewayRoster.of(exchange.placement()), json);
+            GatewayJson.write(terms.gateway(), "", roster, json);
         }
         json.writeStringProperty("currency", terms.currency()).writeNumberProperty("minimum", terms.minimum());
     }

@@ -2,7 +2,7 @@ package pay.tessaly.api.openapi;
 
 import java.util.List;
 import java.util.stream.Stream;
-import pay.tessaly.backoffice.events.Event;
+import pay.tessaly.backoffice.events.EventTypes;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.journal.EntryKind;
 import tools.jackson.databind.node.ArrayNode;
@@ -13,7 +13,7 @@ final class ListedValues {
     private ListedValues() {}
 
     static void addTo(ObjectNode schemas) {
-        Event.TYPES.forEach(schemas.withObject("/EventType").putArray("enum")::add);
+        EventTypes.ALL.forEach(schemas.withObject("/EventType").putArray("enum")::add);
         names(EntryKind.values()).forEach(schemas.withObject("/EntryKind").putArray("enum")::add);
 
         ObjectNode endedLeg = schemas.path("Checkout").asObject().deepCopy();
@@ -35,7 +35,7 @@ final class ListedValues {
         ArrayNode choices = event.putArray("oneOf");
         ObjectNode mapping =
                 event.putObject("discriminator").put("propertyName", "type").putObject("mapping");
-        for (String type : Event.TYPES) {
+        for (String type : EventTypes.ALL) {
             String name = dataOf(type) + "Event";
             if (!schemas.has(name)) {
                 ObjectNode choice = common.deepCopy();
@@ -54,6 +54,8 @@ final class ListedValues {
             case "leg" -> "EndedLeg";
             case "refund" -> type.equals("refund.returned") ? "LateFact" : "Refund";
             case "payout" -> "Payout";
+            case "adjustment" -> "Entry";
+            case "run" -> "PayoutRun";
             case "break" -> "Break";
             case "funds" -> "Funds";
             case "chargeback", "capture", "fee", "bank_transfer" -> "LateFact";

@@ -111,14 +111,8 @@ final class SagaCall<S extends Saga> {
     }
 
     void write(Command command) {
-        boolean isRoutine = !(command instanceof CheckoutCommand.CancelLeg
-                || (command instanceof CheckoutCommand.Signal signal
-                        && signal.action() == CheckoutCommand.Action.CANCEL));
         exchange.requireLevel(command.since());
-        exchange.write(
-                shard,
-                isRoutine ? Requesters.signIfActed(exchange, command) : Requesters.sign(exchange, command),
-                this::onSaga);
+        exchange.write(shard, Requesters.sign(exchange, command), this::onSaga);
         trace();
     }
 

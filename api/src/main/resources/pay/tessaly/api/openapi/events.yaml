@@ -4,6 +4,10 @@ calls:
     summary: Every outcome, as a feed
     description: With `after=now` it starts at the end.
     query: [after, limit]
+    parameters:
+      - {name: types, in: query, description: 'Only events of these types, with commas between them.', schema: {type: string}}
+      - {name: parts, in: query, description: How many readers share the feed., schema: {type: integer, minimum: 1, maximum: 1000}}
+      - {name: part, in: query, description: 'Which of them this is, from 0.', schema: {type: integer, minimum: 0}}
     answers: {200: EventPage}
   PUT /v1/webhooks/{id}:
     operationId: putWebhook
@@ -46,7 +50,7 @@ schemas:
     required: [url]
     properties:
       url: {type: string, maxLength: 2000}
-      types: {type: array, minItems: 1, items: {$ref: EventType}, description: The default is all.}
+      types: {type: array, minItems: 1, items: {$ref: EventType}, description: The default is all that there are when the webhook is added.}
       secret: {type: string, description: whsec_ and then 24 bytes or more in base64. By default one is made.}
   Webhook:
     type: object

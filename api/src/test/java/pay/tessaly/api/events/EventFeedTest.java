@@ -3,6 +3,7 @@ package pay.tessaly.api.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import pay.tessaly.backoffice.events.EventTypes;
 import pay.tessaly.backoffice.events.EventsEnd;
 import pay.tessaly.backoffice.events.Kin;
 import pay.tessaly.base.Decoder;
@@ -16,6 +17,6 @@ class EventFeedTest {
     }
 
     private static boolean isPassedOver(EventsEnd end) {
-        return new EventFeed(70).endsAt(7, new Decoder(end.toBytes()));
+        return new EventFeed(70, EventTypes.ALL, true).endsAt(7, new Decoder(end.toBytes()));
     }
 }

@@ -2,7 +2,6 @@ package pay.tessaly.backoffice.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -15,6 +14,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Stored;
@@ -22,28 +22,6 @@ import tools.jackson.core.JsonGenerator;
 
 /** One outcome, as its record in the history. */
 public record Event(int kind, String key, byte[] value) implements Encodable {
-    public static final List<String> TYPES = List.of(
-            "checkout.requires_action",
-            "checkout.authenticated",
-            "checkout.completed",
-            "checkout.compensated",
-            "leg.captured",
-            "leg.declined",
-            "leg.canceled",
-            "refund.succeeded",
-            "refund.failed",
-            "payout.paid",
-            "payout.failed",
-            "payout.returned",
-            "chargeback.booked",
-            "chargeback.reversed",
-            "capture.failed",
-            "refund.returned",
-            "fee.booked",
-            "bank_transfer.booked",
-            "break.opened",
-            "break.resolved",
-            "funds.released");
 
     /**
      * @param subject with the type, it names the event, also after a restore
@@ -80,7 +58,8 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
         boolean isEvent = switch (item.kind()) {
             case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
                 true;
-            case Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT -> true;
+            case Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT, Stored.NEW_HOLD -> true;
+            case Stored.FILED -> Finance.isAdjustment(item.key()) || Finance.isFinishedRun(item.key());
             case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
             default -> false;
         };

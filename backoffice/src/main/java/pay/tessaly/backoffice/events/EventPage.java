@@ -2,6 +2,7 @@ package pay.tessaly.backoffice.events;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -20,16 +21,30 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
 
     /** Null if no record starts at that position. */
     static @Nullable EventPage scan(ShardHistory history, long from, int limit) {
-        return scan(history, new Backlog.Span(from, Long.MAX_VALUE), limit, _ -> {});
+        return scan(history, from, limit, Event::of);
+    }
+
+    static @Nullable EventPage scan(
+            ShardHistory history, long from, int limit, Function<ShardHistory.Item, @Nullable Event> filter) {
+        return scan(history, new Backlog.Span(from, Long.MAX_VALUE), limit, filter, _ -> {});
     }
 
     /** @param positions is given each event's */
     static @Nullable EventPage scan(ShardHistory history, Backlog.Span span, int limit, LongConsumer positions) {
+        return scan(history, span, limit, Event::of, positions);
+    }
+
+    private static @Nullable EventPage scan(
+            ShardHistory history,
+            Backlog.Span span,
+            int limit,
+            Function<ShardHistory.Item, @Nullable Event> filter,
+            LongConsumer positions) {
         List<Event> events = new ArrayList<>();
         long[] next = {history.end()};
         int[] left = {MAX_RECORDS};
         boolean valid = history.scan(span.from(), item -> {
-            Event event = Event.of(item);
+            Event event = filter.apply(item);
             if (left[0]-- == 0 || item.position() >= span.until() || (event != null && events.size() == limit)) {
                 next[0] = item.position();
                 return false;

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.events;
 
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -8,7 +9,8 @@ import pay.tessaly.money.part.PartTag;
 
 /** What can be read of a shard's events. */
 public sealed interface EventQuery extends Encodable {
-    record From(long position, int limit) implements EventQuery {}
+    /** A node of release 0.4 knows only the form for {@link EventTypes#BEFORE_0_5}. */
+    record From(long position, int limit, List<String> types) implements EventQuery {}
 
     /** Gives an {@link EventsEnd}. */
     record End() implements EventQuery {}
@@ -20,8 +22,11 @@ public sealed interface EventQuery extends Encodable {
     default void write(Encoder out) {
         out.number(PartTag.WEBHOOKS.number());
         switch (this) {
-            case From(long position, int limit) ->
+            case From(long position, int limit, List<String> types)
+            when types.equals(EventTypes.BEFORE_0_5) ->
                 out.number(0).number(position).number(limit);
+            case From(long position, int limit, List<String> types) ->
+                out.number(3).number(position).number(limit).list(types, (type, to) -> to.text(type));
             case End() -> out.number(1);
             case Deliveries() -> out.number(2);
         }
@@ -31,9 +36,10 @@ public sealed interface EventQuery extends Encodable {
     static EventQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
-            case 0 -> new From(in.number(), in.count());
+            case 0 -> new From(in.number(), in.count(), EventTypes.BEFORE_0_5);
             case 1 -> new End();
             case 2 -> new Deliveries();
+            case 3 -> new From(in.number(), in.count(), in.list(Decoder::text));
             default -> throw MalformedException.unknown("event query", tag);
         };
     }

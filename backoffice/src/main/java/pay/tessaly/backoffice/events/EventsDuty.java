@@ -128,10 +128,14 @@ public final class EventsDuty implements Duty {
     }
 
     /** What a child has copied is no event of its own. */
-    private Reply page(long position, int limit) {
+    private Reply page(long position, int limit, List<String> types) {
         EventPage page = ownership.isFilling()
                 ? new EventPage(List.of(), position, false)
-                : EventPage.scan(history, position == 0 ? ownership.firstOwnPosition() : position, limit);
+                : EventPage.scan(
+                        history,
+                        position == 0 ? ownership.firstOwnPosition() : position,
+                        limit,
+                        new EventFilter(types, views));
         return page == null
                 ? Verdict.BAD_CURSOR
                 : Reply.of(out -> {
@@ -146,7 +150,7 @@ public final class EventsDuty implements Duty {
 
     private Reply answer(EventQuery query) {
         return switch (query) {
-            case EventQuery.From(long position, int limit) -> page(position, limit);
+            case EventQuery.From(long position, int limit, List<String> types) -> page(position, limit, types);
             case EventQuery.End() -> Reply.of(endOfEvents());
             case EventQuery.Deliveries() ->
                 Reply.of(out -> out.list(

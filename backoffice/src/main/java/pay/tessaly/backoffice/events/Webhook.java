@@ -50,7 +50,7 @@ public record Webhook(
         Encoder out = new Encoder().number(VERSION).text(url.toString()).list(types, (type, to) -> to.text(type));
         out.text(sealedSecret).number(createdAtMs).list(starts, (start, to) -> to.number(start));
         // Release 0.2 neither writes nor reads this.
-        out.flag(types.equals(Event.TYPES));
+        out.flag(types.equals(EventTypes.BEFORE_0_5));
         return Base64.getEncoder().encodeToString(out.toBytes());
     }
 
@@ -66,6 +66,6 @@ public record Webhook(
         long createdAtMs = in.number();
         List<Long> starts = in.list(Decoder::number);
         boolean wantsAll = in.remaining() > 0 ? in.flag() : types.equals(ALL_TYPES_OF_0_2);
-        return new Webhook(id, url, wantsAll ? Event.TYPES : types, sealedSecret, createdAtMs, starts);
+        return new Webhook(id, url, wantsAll ? EventTypes.BEFORE_0_5 : types, sealedSecret, createdAtMs, starts);
     }
 }

@@ -41,7 +41,8 @@ public record Term(Field field, String text) implements Encodable {
     /** The checkout, refund or late fact in a record, or null. It uses the record's value up. */
     static @Nullable Encodable subjectOf(ShardHistory.Item item) {
         return switch (item.kind()) {
-            case Stored.CHECKOUT, Stored.PARKED, Stored.RESTATED -> Checkout.read(item.key(), item.value());
+            case Stored.CHECKOUT, Stored.PARKED, Stored.NEW_HOLD, Stored.RESTATED ->
+                Checkout.read(item.key(), item.value());
             case Stored.REFUND -> Refund.read(item.key(), item.value());
             case Stored.LATE_FACT -> LateFact.read(item.value());
             default -> null;

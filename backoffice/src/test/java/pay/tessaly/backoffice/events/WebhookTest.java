@@ -31,7 +31,7 @@ class WebhookTest {
     @Test
     void anOldOneThatWantedEverythingGetsTheNewTypes() {
         assertThat(fromTheOldRelease(ALL_OF_0_2))
-                .isEqualTo(new Webhook("shop", URL, Event.TYPES, "sealed", 7, List.of(9L)));
+                .isEqualTo(new Webhook("shop", URL, EventTypes.BEFORE_0_5, "sealed", 7, List.of(9L)));
         assertThat(fromTheOldRelease(List.of("payout.paid")).types()).containsExactly("payout.paid");
     }
 

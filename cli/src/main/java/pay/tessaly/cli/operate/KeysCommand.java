@@ -21,7 +21,7 @@ public final class KeysCommand extends RemoteCommand {
                             names = "--scope",
                             required = true,
                             paramLabel = "SCOPE",
-                            description = "checkout, support, finance, read-only, metrics or admin.")
+                            description = "checkout, support, finance, read-only, export, metrics or admin.")
                     String scope,
             @Option(
                             names = "--expires-at",

@@ -4,6 +4,7 @@ import static pay.tessaly.cli.remote.Output.OUT;
 
 import java.util.Stack;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.Output;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
@@ -28,6 +29,15 @@ public final class EventsCommand extends RemoteCommand implements Callable<Integ
             description = "Where to start: a cursor, or 'now'. Default: the first event.")
     private volatile String after = "";
 
+    @Option(names = "--types", paramLabel = "TYPE,TYPE", description = "Only events of these types.")
+    private @Nullable String types;
+
+    @Option(names = "--parts", paramLabel = "N", description = "How many readers share the feed.")
+    private @Nullable Integer parts;
+
+    @Option(names = "--part", paramLabel = "N", description = "Which of them this is, from 0.")
+    private @Nullable Integer part;
+
     @Option(names = "--follow", description = "Keep printing new events.")
     private boolean follow;
 
@@ -48,7 +58,19 @@ public final class EventsCommand extends RemoteCommand implements Callable<Integ
         // Events carry no cursor, so it is printed however the command ends: also by a failure or a signal.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> System.err.println("next: " + after)));
         while (true) {
-            JsonNode page = remote().get("/v1/events", Remote.fields("after", after, "limit", PAGE_EVENTS));
+            JsonNode page = remote().get(
+                            "/v1/events",
+                            Remote.fields(
+                                    "after",
+                                    after,
+                                    "limit",
+                                    PAGE_EVENTS,
+                                    "types",
+                                    types,
+                                    "parts",
+                                    parts,
+                                    "part",
+                                    part));
             page.path("events").forEach(OUT::println);
             Output.requireWritten();
             after = page.path("next").asString();

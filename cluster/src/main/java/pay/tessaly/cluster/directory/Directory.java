@@ -72,8 +72,9 @@ public final class Directory implements StateMachine {
                     adopt(change.applyTo(committed));
                 }
             }
-            case DirectoryCommand.SetState(long id, String node, Member.State state) -> {
-                String obstacle = recentChanges.contains(id) ? "" : setState(requireNonNull(committed), node, state);
+            case DirectoryCommand.SetState(long id, String node, Member.State state, Map<String, String> settings) -> {
+                String obstacle =
+                        recentChanges.contains(id) ? "" : setState(requireNonNull(committed), node, state, settings);
                 if (obstacle.isEmpty()) {
                     remember(id);
                 }
@@ -91,7 +92,7 @@ public final class Directory implements StateMachine {
         }
     }
 
-    private String setState(Placement now, String name, Member.State state) {
+    private String setState(Placement now, String name, Member.State state, Map<String, String> settings) {
         Member node = now.member(name);
         if (node == null || node.state() == state) {
             return node == null && state != Member.State.REMOVED ? "the cluster has no such node" : "";
@@ -108,6 +109,9 @@ public final class Directory implements StateMachine {
             }
         }
         adopt(now.next(true, members, now.shards()));
+        if (!settings.isEmpty()) {
+            adopt(placement().configured(settings));
+        }
         return "";
     }
 

@@ -35,7 +35,8 @@ public sealed interface DirectoryCommand extends Encodable {
     record Amend(Change change) implements DirectoryCommand {}
 
     /** Drains or removes a node, or takes that back. The answer is a text: why it can't be done, or empty. */
-    record SetState(long id, String node, Member.State state) implements DirectoryCommand {}
+    record SetState(long id, String node, Member.State state, Map<String, String> settings)
+            implements DirectoryCommand {}
 
     @Override
     default void write(Encoder out) {
@@ -44,8 +45,12 @@ public sealed interface DirectoryCommand extends Encodable {
             case Configure(long id, String name, String value) ->
                 out.number(1).number(id).text(name).text(value);
             case Amend(Change change) -> change.write(out.number(2));
-            case SetState(long id, String node, Member.State state) ->
-                out.number(3).number(id).text(node).choice(state);
+            case SetState(long id, String node, Member.State state, Map<String, String> settings) -> {
+                out.number(settings.isEmpty() ? 3 : 5).number(id).text(node).choice(state);
+                if (!settings.isEmpty()) {
+                    write(settings, out);
+                }
+            }
             case Revise(long id, String prefix, Map<String, String> read, Map<String, String> changes) -> {
                 write(read, out.number(4).number(id).text(prefix));
                 write(changes, out);
@@ -73,7 +78,9 @@ public sealed interface DirectoryCommand extends Encodable {
             case 0 -> new Replace(Placement.read(in));
             case 1 -> new Configure(in.number(), in.text(), in.text());
             case 2 -> new Amend(Change.read(in));
-            case 3 -> new SetState(in.number(), in.text(), in.choice(Member.State.ALL));
+            case 3, 5 ->
+                new SetState(
+                        in.number(), in.text(), in.choice(Member.State.ALL), tag == 3 ? Map.of() : readSettings(in));
             case 4 -> new Revise(in.number(), in.text(), readSettings(in), readSettings(in));
             default -> throw MalformedException.unknown("directory command", tag);
         };

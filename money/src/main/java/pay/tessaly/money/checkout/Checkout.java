@@ -24,6 +24,7 @@ import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /**
@@ -103,6 +104,9 @@ public final class Checkout implements Saga {
     /** No shard at V0_5 has taken it further, so it is written as release 0.4 wrote it. */
     boolean hasReleasedForm;
 
+    /** Not stored: it is only ever true of a checkout that is idle, and so is parked by the same command. */
+    private boolean isNewHold;
+
     /** Not stored. It is 0 unless the amounts were filled in as the checkout was read. */
     private int versionOnceRestated;
 
@@ -155,7 +159,7 @@ public final class Checkout implements Saga {
     Verdict capture(Context context) {
         if (!captureAsked && phase.isUndecided()) {
             captureAsked = true;
-            context.effects().accepted(act("checkout.captured"));
+            context.effects().acceptedUnlessBy(requester.key(), act("checkout.captured"));
             if (order.manualCapture()) {
                 deadlineMs = context.nowMs() + order.timeoutS() * 1000L;
             }
@@ -368,6 +372,7 @@ public final class Checkout implements Saga {
     }
 
     private void takeTransitions(Context context) {
+        boolean hadNoHold = phase == Phase.AUTHORIZING || isNewHold;
         Phase before;
         do {
             before = phase;
@@ -384,6 +389,8 @@ public final class Checkout implements Saga {
                 case COMPLETED, COMPENSATED -> phase;
             };
         } while (phase != before);
+        isNewHold =
+                hadNoHold && phase == Phase.HELD && isIdle() && context.level().atLeast(FeatureLevel.V0_5);
         for (int leg = 0; phase == Phase.COMPENSATED && leg < order.legCount(); leg++) {
             if (steps.capture(leg).isUnused() && steps.reversal(leg).isReduced()) {
                 // The late facts that it held for an early capture are of another one.
@@ -446,6 +453,11 @@ public final class Checkout implements Saga {
     @Override
     public boolean isIdle() {
         return awaitsShopper() || (phase == Phase.HELD && unposted == 0 && !steps.anyOpen());
+    }
+
+    @Override
+    public int parkedKind() {
+        return isNewHold ? Stored.NEW_HOLD : Stored.PARKED;
     }
 
     @Override

@@ -23,7 +23,7 @@ public final class Handover implements Splitting {
 
     @Override
     public boolean inherit(int kind, String key, Decoder value) {
-        boolean isCheckout = kind == Stored.CHECKOUT || kind == Stored.PARKED;
+        boolean isCheckout = kind == Stored.CHECKOUT || Stored.isParked(kind);
         if (isCheckout) {
             shard.checkouts().inherit(kind, key, value);
         }

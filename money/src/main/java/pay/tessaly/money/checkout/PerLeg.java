@@ -118,7 +118,7 @@ public final class PerLeg implements Encodable {
         shipped.state = State.CAPTURING;
         shipped.terms = terms;
         shipped.captureId = id;
-        context.effects().accepted(act("leg.captured", id, checkout, leg));
+        context.effects().acceptedUnlessBy(checkout.requester().key(), act("leg.captured", id, checkout, leg));
         checkout.advance(context);
         return Verdict.OK;
     }

@@ -17,11 +17,13 @@ import pay.tessaly.money.saga.Verdict;
 
 /** Posts each adjustment once. Its id belongs to its seller, as a payout's does. */
 final class Adjustments {
+    static final String FILED_AS = "adjustment";
+
     private final Filed<PlacedEntry> filed;
     private final Journal journal;
 
     Adjustments(ShardHistory history, Journal journal) {
-        filed = new Filed<>(history, "adjustment", PlacedEntry::read);
+        filed = new Filed<>(history, FILED_AS, PlacedEntry::read);
         this.journal = journal;
     }
 

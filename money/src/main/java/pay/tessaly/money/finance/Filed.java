@@ -20,7 +20,11 @@ record Filed<T extends Encodable>(ShardHistory history, String kind, Function<De
     }
 
     /** No id starts with this sign. */
+    static String prefixOf(String kind) {
+        return '^' + kind + ':';
+    }
+
     private String key(String id) {
-        return '^' + kind + ':' + id;
+        return prefixOf(kind) + id;
     }
 }

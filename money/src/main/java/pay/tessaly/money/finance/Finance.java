@@ -110,6 +110,15 @@ public final class Finance implements Encodable {
         };
     }
 
+    /** Whether a filed record with this key is an adjustment's {@code PlacedEntry}. */
+    public static boolean isAdjustment(String key) {
+        return key.startsWith(Filed.prefixOf(Adjustments.FILED_AS));
+    }
+
+    public static boolean isFinishedRun(String key) {
+        return key.startsWith(Filed.prefixOf(Runs.FILED_AS));
+    }
+
     static Reply found(@Nullable Encodable value) {
         return value == null ? Verdict.NOT_FOUND : Reply.of(value);
     }

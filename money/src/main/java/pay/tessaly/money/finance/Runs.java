@@ -17,6 +17,8 @@ import pay.tessaly.money.saga.Verdict;
 
 /** The home shard's register of payout runs. */
 public final class Runs implements Encodable {
+    static final String FILED_AS = "run";
+
     private static final int MAX_OPEN = 100;
 
     private final Map<String, Run> open = new LinkedHashMap<>();
@@ -25,7 +27,7 @@ public final class Runs implements Encodable {
     final Trail ids;
 
     Runs(ShardHistory history, Notices notices) {
-        finished = new Filed<>(history, "run", Run::read);
+        finished = new Filed<>(history, FILED_AS, Run::read);
         ids = Trail.named(history, "runs");
         this.notices = notices;
     }

@@ -99,7 +99,8 @@ public final class Ledger implements SagaStateMachine, Part {
                 journal.closeBefore(Math.min(beforeMs, nowMs));
                 yield Verdict.OK;
             }
-            case LedgerCommand.Release(String checkout, String seller) -> pending.release(checkout, seller, nowMs);
+            case LedgerCommand.Release(String checkout, String seller) ->
+                pending.release(checkout, seller, nowMs, effects);
             case LedgerCommand.ReleaseDue(int limit) -> {
                 pending.releaseDue(nowMs, limit);
                 yield Verdict.OK;

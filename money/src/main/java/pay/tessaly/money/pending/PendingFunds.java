@@ -16,7 +16,9 @@ import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.PostedEntry;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.DeadlineIndex;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 
 /**
@@ -111,10 +113,13 @@ public final class PendingFunds implements Encodable {
     }
 
     /** Answers whether the leg's sale is here, and then with its funds. Those that are released already stay as they are. */
-    public Reply release(String checkout, String seller, long nowMs) {
+    public Reply release(String checkout, String seller, long nowMs, Effects effects) {
         Funds funds = find(checkout, seller);
         if (funds == null) {
             return Reply.of(out -> out.flag(false));
+        }
+        if (funds.isPending()) {
+            effects.accepted(Act.of("funds.released", "").about(checkout, seller));
         }
         Encodable released = show(release(funds, Funds.State.RELEASED_BY_CALL, nowMs));
         return Reply.of(out -> released.write(out.flag(true)));

@@ -11,8 +11,10 @@ public final class Effects {
 
     private static final Effect QUEUED = new Effect.EntriesQueued();
 
+    private record Accepted(Act act, String usualKey) {}
+
     private final ArrayDeque<Effect> collected = new ArrayDeque<>();
-    private final ArrayDeque<Act> acts = new ArrayDeque<>();
+    private final ArrayDeque<Accepted> acts = new ArrayDeque<>();
     private boolean wanted = true;
 
     /** A follower's are not, and so aren't kept. */
@@ -57,13 +59,31 @@ public final class Effects {
 
     /** A client's request has taken effect, and is no repeat. Every replica keeps these, for the shard's audit log. */
     public void accepted(Act act) {
+        acceptedUnlessBy("", act);
+    }
+
+    /** For a step that a shop's own system takes by the million. If the order's key signs it alone, the order's record names who did it. */
+    public void acceptedUnlessBy(String usualKey, Act act) {
         if (this != NONE) {
-            acts.add(act);
+            acts.add(new Accepted(act, usualKey));
         }
     }
 
     public @Nullable Act nextAct() {
-        return acts.poll();
+        return acts.isEmpty() ? null : acts.remove().act;
+    }
+
+    /** @param signer of the command. It did each act that names nobody itself */
+    public @Nullable Act nextAct(Requester signer) {
+        for (Accepted next = acts.poll(); next != null; next = acts.poll()) {
+            if (!next.act.requester().key().isEmpty()) {
+                return next.act;
+            }
+            if (!signer.key().equals(next.usualKey) || !signer.actor().isEmpty()) {
+                return next.act.by(signer);
+            }
+        }
+        return null;
     }
 
     public void upgraded() {

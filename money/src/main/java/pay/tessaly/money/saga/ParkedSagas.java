@@ -56,15 +56,15 @@ public final class ParkedSagas implements Encodable {
         return index(urgent).nextDueMs();
     }
 
-    void park(Saga saga) {
-        index(keepsUrgentApart && saga.isUrgent()).add(saga.dueMs(), history.append(Stored.PARKED, saga.key(), saga));
+    void park(Saga saga, int kind) {
+        index(keepsUrgentApart && saga.isUrgent()).add(saga.dueMs(), history.append(kind, saga.key(), saga));
         count++;
     }
 
     /** For a saga that isn't in memory. */
     boolean contains(String key) {
         ShardHistory.Item item = count == 0 ? null : history.find(key);
-        return item != null && item.kind() == Stored.PARKED;
+        return item != null && Stored.isParked(item.kind());
     }
 
     /**

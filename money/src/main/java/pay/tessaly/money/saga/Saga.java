@@ -32,6 +32,11 @@ public interface Saga extends Encodable, Reply {
         return false;
     }
 
+    /** The kind of its record, if it is parked now. */
+    default int parkedKind() {
+        return Stored.PARKED;
+    }
+
     /** When it times out, by the wall clock. */
     default long dueMs() {
         return Long.MAX_VALUE;

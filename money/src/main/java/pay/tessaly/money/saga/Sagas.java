@@ -165,8 +165,8 @@ public final class Sagas<S extends Saga> implements Encodable {
         if (parked.contains(key)) {
             parked.countWoken();
         }
-        if (recordKind == Stored.PARKED) {
-            parked.park(reader.apply(key, value));
+        if (Stored.isParked(recordKind)) {
+            parked.park(reader.apply(key, value), recordKind);
         } else {
             history.append(recordKind, key, value::copyRest);
         }
@@ -219,7 +219,7 @@ public final class Sagas<S extends Saga> implements Encodable {
         if (saga.isFinal()) {
             history.append(kind, saga.key(), saga);
         } else if (onDisk) {
-            parked.park(saga);
+            parked.park(saga, saga.parkedKind());
         }
     }
 

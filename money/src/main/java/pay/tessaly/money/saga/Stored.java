@@ -16,6 +16,10 @@ public final class Stored {
     public static final int BREAK_INDEX = 12;
     public static final int LATE_FACT_INDEX = 13;
     public static final int TICKED_ROWS = 14;
+
+    /** A hold as it is first parked, which is also its event. */
+    public static final int NEW_HOLD = 15;
+
     public static final int MARKER = 20;
     public static final int SEAL = 21;
     public static final int DAY_TOTALS = 22;
@@ -48,6 +52,10 @@ public final class Stored {
     public static final int COPIED_POSITIONS = 91;
 
     private Stored() {}
+
+    public static boolean isParked(int kind) {
+        return kind == PARKED || kind == NEW_HOLD;
+    }
 
     /**
      * The id that a key starts with, or empty if it starts with a sign. When a checkout shard splits, a record goes with

@@ -35,7 +35,7 @@ final class SplitCheck {
         Gift gift = requireNonNull(byChild.get(shard));
         // A hold that its parent had woken is parked again.
         Map<String, String> parked = Contents.Stored.from(child.ownership().firstOwnPosition(), history).stream()
-                .filter(record -> record.kind() == Stored.PARKED)
+                .filter(record -> Stored.isParked(record.kind()))
                 .collect(Collectors.toMap(Contents.Stored::key, record -> record.key() + record.value()));
         gift.before.requireKept(
                 gift.slice::contains, Contents.of(child), String.join("", parked.values()), "in the child of a split");

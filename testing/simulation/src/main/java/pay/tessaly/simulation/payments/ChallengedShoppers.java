@@ -216,7 +216,7 @@ public final class ChallengedShoppers implements Scenario {
             Violation.unless(
                     String.join(",", own)
                             .matches(
-                                    "checkout.requires_action \\w+,(checkout.authenticated \\w+,)%scheckout.comp\\w+ \\w+"
+                                    "checkout.requires_action \\w+,(checkout.authenticated \\w+,)%s(checkout.authorized \\w+,)?checkout.comp\\w+ \\w+"
                                             .formatted(wentOn ? "" : "?")),
                     "%s has the events %s",
                     visit.id,

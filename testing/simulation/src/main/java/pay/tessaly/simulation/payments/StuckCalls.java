@@ -41,6 +41,14 @@ public final class StuckCalls implements Scenario {
         bookWhatTheSearchMisses();
         List<String> paid = payouts().stream().map(OperationRecord::payout).toList();
         Violation.unless(paid.equals(List.of("late", "canary", "hidden")), "the gateway paid %s", paid);
+        JsonNode audit = client.get("/v1/audit");
+        Violation.unless(
+                audit.findValuesAsString("type").stream()
+                        .filter(type -> type.startsWith("call."))
+                        .toList()
+                        .equals(List.of("call.settled_as_failed", "call.settled_as_succeeded")),
+                "the audit feed has %s",
+                audit);
     }
 
     private void outlastARequestThatIsFarTooLate() {

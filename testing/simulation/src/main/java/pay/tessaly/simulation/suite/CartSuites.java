@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.backup.RestoredCarts;
 import pay.tessaly.simulation.carts.Carts;
+import pay.tessaly.simulation.carts.Warehouse;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.fault.Upgrade;
@@ -19,6 +20,16 @@ final class CartSuites {
 
     static Stream<Suites.Listed> all() {
         return Stream.of(
+                new Suites.Listed(
+                        new Suite(
+                                "warehouse",
+                                Shape::small,
+                                world -> List.of(
+                                        new Warehouse(world),
+                                        Splitter.atRandom(world),
+                                        new Faults(world),
+                                        new ReplicasAgree(world))),
+                        4),
                 new Suites.Listed(new Suite("carts", Shape::small, world -> carts(world)), 8),
                 new Suites.Listed(
                         new Suite("carts-splits", Shape::small, world -> carts(world, Splitter.atRandom(world))), 3),

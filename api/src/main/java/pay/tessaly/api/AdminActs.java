@@ -1,0 +1,92 @@
+package pay.tessaly.api;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.backoffice.audit.SettingActs;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.part.AuditLog;
+import pay.tessaly.money.saga.Act;
+
+/** Names an admin's request for the audit log, by its path, and files it there. */
+public record AdminActs(Exchange exchange) {
+    /** The ledger may be down, as when an operator pauses intake. */
+    private static final long FILING_MS = 500;
+
+    /**
+     * Null while the cluster has no audit log.
+     *
+     * @param created what the request makes, if the path doesn't name it
+     */
+    @Nullable
+    Act act(String created) {
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
+            return null;
+        }
+        String name = word(3);
+        Act act = switch (word(2)) {
+            case "keys" ->
+                created.isEmpty()
+                        ? Act.of(isRemoval() ? "key.revoked" : "key." + done(), name)
+                        : Act.of("key.created", created);
+            case "cluster" -> name.equals("nodes") ? Act.of(ofNode(), word(4)) : Act.of("cluster.changed", name);
+            case "backup" -> Act.of(name.isEmpty() ? "backup.started" : "backup.finished", "");
+            case "restore" -> Act.of("restore.advanced", isRemoval() ? "finish" : name);
+            default -> Act.of(word(2).replaceFirst("s$", "") + '.' + done(), name);
+        };
+        return act.by(Requesters.of(exchange));
+    }
+
+    private String ofNode() {
+        return switch (word(5)) {
+            case "drain" -> isRemoval() ? "node.activated" : "node.drained";
+            case "start-without" -> "node.left_out";
+            default -> "node.removed";
+        };
+    }
+
+    /** A path's last word, such as {@code pause}, says what is done. */
+    private String done() {
+        String verb = word(4);
+        if (verb.isEmpty()) {
+            return isRemoval() ? "removed" : "changed";
+        }
+        return verb.replaceFirst("e?$", "ed");
+    }
+
+    private String word(int number) {
+        return number < exchange.target().segmentCount() ? exchange.target().segment(number) : "";
+    }
+
+    private boolean isRemoval() {
+        return exchange.request().method().equals("DELETE");
+    }
+
+    /** For a request that commits nothing itself. */
+    public void file(Runnable then) {
+        fileIf(true, then);
+    }
+
+    public void fileIf(boolean tookEffect, Runnable then) {
+        Act act = tookEffect ? act("") : null;
+        if (act == null) {
+            then.run();
+        } else {
+            file(SettingActs.nameFor(exchange.reactor().loop().random().nextLong()), act, then);
+        }
+    }
+
+    /** It goes on after half a second at most. Acts with one id are filed once. */
+    void file(String id, Act act, Runnable then) {
+        ArrayDeque<Runnable> waiting = new ArrayDeque<>(List.of(then));
+        Runnable once = () -> {
+            if (!waiting.isEmpty()) {
+                exchange.run(waiting.remove());
+            }
+        };
+        exchange.reactor().loop().schedule(FILING_MS, once);
+        exchange.reactor()
+                .router()
+                .write(SettingActs.homeShard(exchange.placement()), AuditLog.file(id, act), _ -> once.run());
+    }
+}

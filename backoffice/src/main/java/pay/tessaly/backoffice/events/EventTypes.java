@@ -1,0 +1,58 @@
+package pay.tessaly.backoffice.events;
+
+import java.util.List;
+import java.util.stream.Stream;
+import pay.tessaly.money.saga.Stored;
+
+/** The types of event, and the kinds of record that give them. */
+public final class EventTypes {
+    public static final String AUTHORIZED = "checkout.authorized";
+    public static final String ADJUSTED = "adjustment.posted";
+    public static final String RUN_FINISHED = "run.finished";
+
+    /** What a webhook gets that was given no types by a release before 0.5. */
+    public static final List<String> BEFORE_0_5 = List.of(
+            "checkout.requires_action",
+            "checkout.authenticated",
+            "checkout.completed",
+            "checkout.compensated",
+            "leg.captured",
+            "leg.declined",
+            "leg.canceled",
+            "refund.succeeded",
+            "refund.failed",
+            "payout.paid",
+            "payout.failed",
+            "payout.returned",
+            "chargeback.booked",
+            "chargeback.reversed",
+            "capture.failed",
+            "refund.returned",
+            "fee.booked",
+            "bank_transfer.booked",
+            "break.opened",
+            "break.resolved",
+            "funds.released");
+
+    public static final List<String> ALL = Stream.concat(
+                    BEFORE_0_5.stream(), Stream.of(AUTHORIZED, ADJUSTED, RUN_FINISHED))
+            .toList();
+
+    private EventTypes() {}
+
+    /** Whether a kind of record can give this type. A reader that wants none of a kind's types needn't read its values. */
+    static boolean canGive(int kind, String type) {
+        return switch (type) {
+            case "checkout.requires_action", "checkout.authenticated" -> kind == Stored.CHALLENGE_STEP;
+            case AUTHORIZED -> kind == Stored.NEW_HOLD;
+            case "checkout.completed", "checkout.compensated" -> kind == Stored.CHECKOUT;
+            case "leg.captured", "leg.declined", "leg.canceled" -> kind == Stored.ENDED_LEG;
+            case "refund.succeeded", "refund.failed" -> kind == Stored.REFUND;
+            case "payout.paid", "payout.failed", "payout.returned" -> kind == Stored.PAYOUT;
+            case "break.opened", "break.resolved" -> kind == Stored.BREAK;
+            case "funds.released" -> kind == Stored.RELEASED_FUNDS || kind == Stored.RELEASE_EVENT;
+            case ADJUSTED, RUN_FINISHED -> kind == Stored.FILED;
+            default -> kind == Stored.LATE_FACT;
+        };
+    }
+}

@@ -1,0 +1,7 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+plant hold-has-no-event warehouse saga/Sagas 'saga.parkedKind()' Stored.PARKED
+plant hold-event-at-each-rest warehouse checkout/Checkout 'phase == Phase.AUTHORIZING || isNewHold' true
+plant filter-goes-by-kind warehouse events/EventFilter 'types.containsAll(given)' true
+plant child-read-apart warehouse events/EventFeed 'split == null ? shard' 'true ? shard'
