@@ -4,10 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.admission.Budgets;
+import pay.tessaly.engine.admission.Lease;
 import pay.tessaly.engine.gateway.CallTimeouts;
 import pay.tessaly.engine.gateway.GatewayFlags;
 import pay.tessaly.engine.gateway.GatewayHealth;
@@ -28,8 +31,11 @@ import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.query.JournalCaptures;
 import pay.tessaly.engine.recovery.Standby;
 
-/** Puts together what one node needs for its gateways: for each a limit and a health, and for each reactor its clients. */
+/** Puts together what one node needs for its gateways: for each a budget and a health, and for each reactor its clients. */
 final class NodeGateways {
+    private static final Lease UNDECLARED = Lease.declared(0, 0, 0, 1);
+    private static final Function<Placement, List<Lease>> DECLARED = NodeGateways::declaredIn;
+
     private final GatewayLinks links;
     private final Node node;
     private final NodeMeters meters;
@@ -37,7 +43,7 @@ final class NodeGateways {
     private final @Nullable GatewayWatch watch;
     private final Map<Integer, Gateways> byReactor = new ConcurrentHashMap<>();
     private final Map<Integer, List<Settlements>> feedsByReactor = new ConcurrentHashMap<>();
-    private final Map<Integer, GatewayCapacity> capacities = new ConcurrentHashMap<>();
+    private final Budgets budgets;
     private final Map<Integer, GatewayHealth> healths = new ConcurrentHashMap<>();
 
     NodeGateways(ServerConfig config, GatewayLinks.Dialer dialer, Node node, NodeMeters meters, Executor feedSorter) {
@@ -48,6 +54,8 @@ final class NodeGateways {
         links = new GatewayLinks(flags, config.seal(), dialer);
         Reactor first = node.reactors().getFirst();
         String self = config.node().self().name();
+        budgets = new Budgets(first.loop(), first.view(), node.scatterGather(), self, this::declaredAt);
+        node.scatterGather().offer(budgets);
         watch = config.node().clusterSettings() instanceof GatewaySettings settings
                 ? new GatewayWatch(
                         settings,
@@ -58,6 +66,18 @@ final class NodeGateways {
                         new JournalCaptures(first, flags.urls().size()))
                 : null;
         first.loop().execute(() -> ProfileInForce.share(first, self, flags.profile()));
+    }
+
+    private static List<Lease> declaredIn(Placement placement) {
+        return GatewayRoster.in(placement.settings()).all().stream()
+                .map(entry ->
+                        Lease.declared(entry.rate(), 0, 0, placement.members().size()))
+                .toList();
+    }
+
+    private Lease declaredAt(int place) {
+        List<Lease> all = node.view().newest().derive(DECLARED);
+        return place < all.size() ? all.get(place) : UNDECLARED;
     }
 
     /** Must come before the node's own start. */
@@ -96,8 +116,7 @@ final class NodeGateways {
                 reactor.loop(),
                 new HttpGateway(guarded(place, reactor), links.flags().key(), references, timeouts, terms::profile),
                 place,
-                capacities.computeIfAbsent(
-                        place, _ -> new GatewayCapacity(reactor.loop().nowMs())),
+                budgets.at(place),
                 healths.computeIfAbsent(place, _ -> new GatewayHealth()),
                 timeouts,
                 terms::keyTtlMs,

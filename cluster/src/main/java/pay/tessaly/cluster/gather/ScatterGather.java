@@ -36,7 +36,7 @@ public final class ScatterGather {
     private final String self;
     private final Map<String, Topic<?>> topics = new ConcurrentHashMap<>();
     private final Map<Long, Consumer<Decoder>> awaited = new HashMap<>();
-    private Set<String> answeredLast = Set.of();
+    private final Set<String> answeredLast = new HashSet<>();
 
     public ScatterGather(Reactor reactor, String self) {
         this.reactor = reactor;
@@ -55,14 +55,16 @@ public final class ScatterGather {
     }
 
     /** Asks only these nodes, and this one. */
-    <T extends Encodable> void ask(Topic<T> topic, Encodable question, List<String> nodes, Consumer<Result<T>> then) {
+    public <T extends Encodable> void ask(
+            Topic<T> topic, Encodable question, List<String> nodes, Consumer<Result<T>> then) {
         // Those who didn't answer go last, which makes them leaves.
         List<String> others = nodes.stream()
                 .filter(name -> !name.equals(self))
                 .sorted(Comparator.comparing(name -> !answeredLast.contains(name)))
                 .toList();
         new Round<>(topic, question.toBytes(), result -> {
-                    answeredLast = new HashSet<>(result.answered);
+                    others.forEach(answeredLast::remove);
+                    answeredLast.addAll(result.answered);
                     then.accept(result);
                 })
                 .start(others);

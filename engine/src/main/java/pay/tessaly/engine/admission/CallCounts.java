@@ -1,144 +1,108 @@
 package pay.tessaly.engine.admission;
 
 import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.EnumSet;
-import java.util.Map;
-import java.util.Set;
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
 
-/** What one reactor's gateway calls have done since it last told {@link GatewayCapacity}. Counting is a plain increment. */
-public final class CallCounts {
+/** Counts of one gateway's calls, by priority. A reactor adds its own to its node's, and the budget's owner sums the nodes'. */
+public final class CallCounts implements Encodable {
     /** What an open call asks of the gateway. */
     public enum State {
         /** It is queued or under way. */
         ACTIVE,
-        /** Its last request got no answer, or its service refuses every call. */
+        /** Its last request got no answer, or it has been refused again and again. */
         OVERDUE,
         /** It waits for something other than capacity, such as a bank's decision. */
         WAITING
     }
 
+    /** Those from {@code OPEN} on are a node's readings. The others count what has happened since the last report. */
+    public enum Count {
+        OPENED,
+        SETTLED,
+        SENT,
+        /** Requests that took no turn, less turns that made no request. */
+        OUT_OF_TURN,
+        ANSWERED,
+        ANSWER_MS,
+        REFUSED,
+        /** Those that were their call's first request. */
+        REFUSED_AT_ONCE,
+        REFUSAL_MS,
+        /** Calls that are reserved, active or overdue. */
+        OPEN,
+        /** Calls that are reserved or queued. An authorization counts with the captures that it will bring. */
+        QUEUED,
+        WANTED_PER_MINUTE,
+        /** The nodes that want any. */
+        BUSY_NODES,
+        SHOPPERS,
+        SHOPPERS_CALLS
+    }
+
+    private static final int LANES = Priority.ALL.size();
     private static final int STATES = State.values().length;
 
-    /** The change in the number of open calls, by priority and state. */
-    private final int[] open = new int[Priority.OPERATIONS.size() * STATES];
+    private final long[] cells = new long[(STATES + Count.values().length) * LANES];
 
-    final int[] opened = new int[Priority.OPERATIONS.size()];
+    /** The time of day at which the oldest of the calls that were refused was opened. */
+    private final long[] oldestMs = new long[LANES];
 
-    final int[] settledOf = new int[Priority.OPERATIONS.size()];
-
-    /** The priorities of services that have refused a call for a reason of their own. */
-    final Set<Priority> refusingAlone = EnumSet.noneOf(Priority.class);
-
-    /** The services that refuse many calls and have taken one, and whether they had refused that too. */
-    final Map<Priority, Boolean> taking = new EnumMap<>(Priority.class);
-
-    /** For the services of voids, refunds and payouts. */
-    final Map<Priority, ServicePace.Change> transfers = new EnumMap<>(Priority.class);
-
-    int checkoutsTaken;
-    int checkoutsRefused;
-    int sent;
-    int unsent;
-    int refused;
-    int answered;
-    long answerMs;
-    int settled;
-
-    public void opened(Priority service) {
-        opened[service.ordinal()]++;
-        add(service, State.ACTIVE, 1);
+    public CallCounts() {
+        clear();
     }
 
-    public void moved(Priority service, State from, State to) {
-        add(service, from, -1);
-        add(service, to, 1);
+    public void clear() {
+        Arrays.fill(cells, 0);
+        Arrays.fill(oldestMs, Long.MAX_VALUE);
     }
 
-    private void add(Priority service, State state, int calls) {
-        open[cell(service, state)] += calls;
-        if (state == State.ACTIVE && service.isTransfer()) {
-            changeOf(service).active += calls;
-        }
+    public void add(State state, Priority lane, int calls) {
+        cells[state.ordinal() * LANES + lane.ordinal()] += calls;
     }
 
-    private ServicePace.Change changeOf(Priority transfer) {
-        return transfers.computeIfAbsent(transfer, _ -> new ServicePace.Change());
+    public void add(Count count, Priority lane, long amount) {
+        cells[(STATES + count.ordinal()) * LANES + lane.ordinal()] += amount;
     }
 
-    public void closed(Priority service, State from, boolean withOutcome) {
-        add(service, from, -1);
-        if (withOutcome) {
-            settled++;
-            settledOf[service.ordinal()]++;
-            if (service.isTransfer()) {
-                changeOf(service).settled++;
-            }
-        }
+    public void refusedCallOf(Priority lane, long sinceMs) {
+        oldestMs[lane.ordinal()] = Math.min(oldestMs(lane), sinceMs);
     }
 
-    public void sent() {
-        sent++;
+    CallCounts add(CallCounts other) {
+        Arrays.setAll(cells, cell -> cells[cell] + other.cells[cell]);
+        Arrays.setAll(oldestMs, lane -> Math.min(oldestMs[lane], other.oldestMs[lane]));
+        return this;
     }
 
-    /** A call had its turn and made no request. */
-    public void unsent() {
-        unsent++;
+    long get(State state, Priority lane) {
+        return cells[state.ordinal() * LANES + lane.ordinal()];
     }
 
-    public void refused(int calls) {
-        refused += calls;
+    long get(Count count, Priority lane) {
+        return cells[(STATES + count.ordinal()) * LANES + lane.ordinal()];
     }
 
-    /** To the rate limit it is an answer like any other. */
-    public void refusedAlone(Priority priority, long tookMs) {
-        refusingAlone.add(priority);
-        answered(tookMs);
+    long sum(Count count, List<Priority> lanes) {
+        return lanes.stream().mapToLong(lane -> get(count, lane)).sum();
     }
 
-    /** The first request of a void, refund or payout was refused. This is besides the other counts. */
-    public void refusedFirst(Priority service) {
-        changeOf(service).telling++;
+    long oldestMs(Priority lane) {
+        return oldestMs[lane.ordinal()];
     }
 
-    /** A service that refuses many calls has taken one, at this request. */
-    public void tookAmongRefusals(Priority service, int requests) {
-        changeOf(service).telling += Math.max(0, requests - 2);
-        taking.merge(service, requests > 1, Boolean::logicalOr);
+    @Override
+    public void write(Encoder out) {
+        Arrays.stream(cells).forEach(out::number);
+        Arrays.stream(oldestMs).forEach(out::number);
     }
 
-    /** An authorization or a capture was taken or refused. This is besides the other counts. */
-    public void checkoutCall(boolean taken) {
-        checkoutsTaken += taken ? 1 : 0;
-        checkoutsRefused += taken ? 0 : 1;
-    }
-
-    public void answered(long tookMs) {
-        answered++;
-        answerMs += tookMs;
-    }
-
-    /** See {@link ServicePace.Change#telling}. */
-    int telling(Priority priority) {
-        return transfers.entrySet().stream()
-                .filter(each -> each.getKey() == priority)
-                .mapToInt(each -> each.getValue().telling)
-                .sum();
-    }
-
-    int open(Priority priority, State state) {
-        return open[cell(priority, state)];
-    }
-
-    int open() {
-        return Arrays.stream(open).sum();
-    }
-
-    void addOpen(CallCounts change) {
-        Arrays.setAll(open, cell -> open[cell] + change.open[cell]);
-    }
-
-    private static int cell(Priority priority, State state) {
-        return priority.ordinal() * STATES + state.ordinal();
+    static CallCounts read(Decoder in) {
+        CallCounts counts = new CallCounts();
+        Arrays.setAll(counts.cells, _ -> in.number());
+        Arrays.setAll(counts.oldestMs, _ -> in.number());
+        return counts;
     }
 }

@@ -2,6 +2,7 @@ package pay.tessaly.engine.admission;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 
@@ -17,18 +18,18 @@ final class CallQueue {
             Priority.ALL.stream().map(_ -> new ArrayDeque<Entry>()).toList();
     private int sinceLastPoll;
 
-    void add(Priority priority, long nowMs, Loop loop, Runnable send) {
-        queues.get(priority.ordinal()).add(new Entry(priority, nowMs + priority.yieldsMs, loop, send));
-    }
-
-    void addFirst(Priority priority, Loop loop, Runnable send) {
-        queues.get(priority.ordinal()).addFirst(new Entry(priority, Long.MIN_VALUE, loop, send));
+    void add(Priority priority, boolean goesFirst, Loop loop, Runnable send) {
+        if (goesFirst) {
+            queues.get(priority.ordinal()).addFirst(new Entry(priority, Long.MIN_VALUE, loop, send));
+        } else {
+            queues.get(priority.ordinal()).add(new Entry(priority, loop.nowMs() + priority.yieldsMs, loop, send));
+        }
     }
 
     @Nullable
-    Entry next(boolean mayPoll) {
-        Entry operation = earliest(Priority.OPERATIONS);
-        Entry poll = mayPoll ? earliest(Priority.POLLS) : null;
+    Entry next(Predicate<Priority> mayLeave) {
+        Entry operation = earliest(Priority.OPERATIONS, mayLeave);
+        Entry poll = earliest(Priority.POLLS, mayLeave);
         Entry next = poll != null && (operation == null || sinceLastPoll >= CALLS_PER_POLL - 1) ? poll : operation;
         if (next != null) {
             sinceLastPoll = next.priority.isPoll() ? 0 : Math.min(CALLS_PER_POLL, sinceLastPoll + 1);
@@ -37,11 +38,11 @@ final class CallQueue {
         return next;
     }
 
-    private @Nullable Entry earliest(List<Priority> among) {
+    private @Nullable Entry earliest(List<Priority> among, Predicate<Priority> mayLeave) {
         Entry earliest = null;
         for (Priority priority : among) {
             Entry head = queues.get(priority.ordinal()).peek();
-            if (head != null && (earliest == null || head.dueMs < earliest.dueMs)) {
+            if (head != null && (earliest == null || head.dueMs < earliest.dueMs) && mayLeave.test(priority)) {
                 earliest = head;
             }
         }

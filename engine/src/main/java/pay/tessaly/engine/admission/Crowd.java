@@ -7,17 +7,14 @@ import pay.tessaly.money.checkout.Order;
 
 /** The shoppers who wait at 3-D Secure on the shards that one node leads. They have no open call, but may all pass at once. */
 public final class Crowd {
-    /** The part of their time that the calls of all who wait may take. The rest is for other work and for a failover. */
-    private static final double TIME_SHARE = 0.5;
-
     /** A shopper counts for this many calls at least, so that the reads of an admitted crowd take a quarter of the rate at most. */
     private static final int MIN_CALLS = 4;
 
     /** Reads may take twice that, since the rate varies. A larger crowd was admitted before the limit showed. */
     private static final double MAX_READ_SHARE = 0.5;
 
-    private final AtomicLong shoppers = new AtomicLong();
-    private final AtomicLong calls = new AtomicLong();
+    final AtomicLong shoppers = new AtomicLong();
+    final AtomicLong calls = new AtomicLong();
 
     /** Those that a pass brings at once. */
     public static int capturesOf(Order order) {
@@ -55,11 +52,7 @@ public final class Crowd {
         return Math.max(MIN_CALLS, 1 + captures);
     }
 
-    boolean hasRoom(double perS, long withinMs) {
-        return calls.get() < perS * TIME_SHARE * withinMs / 1000;
-    }
-
-    boolean canBeRead(double perS) {
-        return shoppers.get() <= MAX_READ_SHARE * perS * Challenge.LOOK_EVERY_MS / 1000;
+    static boolean canBeRead(double shoppers, double perS) {
+        return shoppers <= MAX_READ_SHARE * perS * Challenge.LOOK_EVERY_MS / 1000;
     }
 }

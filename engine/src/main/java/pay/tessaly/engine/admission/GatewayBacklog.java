@@ -2,11 +2,10 @@ package pay.tessaly.engine.admission;
 
 import static pay.tessaly.engine.admission.CallCounts.State.ACTIVE;
 import static pay.tessaly.engine.admission.CallCounts.State.OVERDUE;
+import static pay.tessaly.engine.admission.CallCounts.State.WAITING;
 
-import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
+import pay.tessaly.engine.admission.CallCounts.Count;
 
 /** The gateway calls that one node owes, and the pace at which the gateway has shown that it can settle them. */
 final class GatewayBacklog {
@@ -19,160 +18,106 @@ final class GatewayBacklog {
     /** A few calls that are stuck are no outage. */
     private static final int STRAY_OVERDUE_CALLS = 16;
 
-    /** What a slow service may have open, however few it takes. */
-    private static final double MIN_SLOW_CALLS = 6;
-
-    private static final long ALONE_FOR_MS = 30_000;
-
-    /** One that has taken only new calls may just refuse certain ones for good. In this time a slow one takes one of those. */
-    private static final long SUSPECT_FOR_MS = 5000;
-
-    private static final double PEAK_WINDOW_MS = 100_000;
     private static final int AVERAGE_OVER_CALLS = 50;
 
     private final CallCounts totals = new CallCounts();
 
     /** Calls of work that is admitted but not committed. Some never open, so the count fades. */
-    private final List<DecayingRate> reserved = rateOfEach(1000);
+    private final List<DecayingRate> reserved = rateOfEach();
 
-    private final List<DecayingRate> settledOf = rateOfEach(1000);
-    private final Map<Priority, ServicePace> paces = new EnumMap<>(Priority.class);
-
-    /** By priority, for how much longer the pace of other calls says nothing of it. */
-    private final long[] aloneForMs = new long[Priority.OPERATIONS.size()];
-
-    /** For how much longer each service counts as slow: it refuses most calls, but isn't down. */
-    private final Map<Priority, Long> slowForMs = new EnumMap<>(Priority.class);
-
-    private final DecayingRate settled = new DecayingRate(1000);
-    private final DecayingRate peakSettled = new DecayingRate(PEAK_WINDOW_MS);
+    private final List<DecayingRate> settled = rateOfEach();
+    private final List<DecayingRate> sent = rateOfEach();
+    private final DecayingRate peakSettled = new DecayingRate(100_000);
     private double latencyS;
     private double callsPerCheckout = 5;
     private int checkoutsSeen;
+    private long open;
+    private long overdue;
 
-    private static List<DecayingRate> rateOfEach(double windowMs) {
-        return Priority.OPERATIONS.stream().map(_ -> new DecayingRate(windowMs)).toList();
+    private static List<DecayingRate> rateOfEach() {
+        return Priority.ALL.stream().map(_ -> new DecayingRate(1000)).toList();
     }
 
     void pass(long elapsedMs) {
-        settledOf.forEach(each -> each.pass(elapsedMs));
-        paces.values().forEach(each -> each.pass(elapsedMs));
-        Arrays.setAll(aloneForMs, each -> aloneForMs[each] - elapsedMs);
-        slowForMs.replaceAll((_, leftMs) -> leftMs - elapsedMs);
-        slowForMs.values().removeIf(leftMs -> leftMs <= 0);
-        settled.pass(elapsedMs);
-        reserved.forEach(each -> each.pass(elapsedMs));
+        List.of(reserved, settled, sent).forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
-        if (!hasOverdueCalls()) {
-            peakSettled.pass(elapsedMs);
-        }
+        peakSettled.pass(hasOverdueCalls() ? 0 : elapsedMs);
     }
 
     void add(CallCounts counts) {
-        totals.addOpen(counts);
-        for (Priority each : Priority.OPERATIONS) {
-            reserved.get(each.ordinal()).add(-counts.opened[each.ordinal()]);
-            settledOf.get(each.ordinal()).add(counts.settledOf[each.ordinal()]);
-            if (counts.refusingAlone.contains(each)) {
-                aloneForMs[each.ordinal()] = ALONE_FOR_MS;
-            }
+        totals.add(counts);
+        double settledPerS = 0;
+        for (Priority each : Priority.ALL) {
+            reserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
+            settled.get(each.ordinal()).add((double) counts.get(Count.SETTLED, each));
+            sent.get(each.ordinal()).add((double) counts.get(Count.SENT, each));
+            settledPerS += settled.get(each.ordinal()).perS();
+            open += counts.get(ACTIVE, each) + counts.get(OVERDUE, each) + counts.get(WAITING, each);
+            overdue += counts.get(OVERDUE, each);
+            long answered = counts.get(Count.ANSWERED, each);
+            latencyS += (counts.get(Count.ANSWER_MS, each) / 1000.0 - latencyS * answered)
+                    / Math.max(AVERAGE_OVER_CALLS, answered);
         }
-        counts.transfers.forEach((service, change) -> paceOf(service).add(change));
-        counts.taking.forEach((service, hadRefusedIt) -> {
-            if (paceOf(service).isOftenRefused()) {
-                slowForMs.merge(service, hadRefusedIt ? ALONE_FOR_MS : SUSPECT_FOR_MS, Math::max);
-            }
-        });
-        settled.add(counts.settled);
-        peakSettled.set(Math.max(peakSettled.perS(), settled.perS()));
-        latencyS +=
-                (counts.answerMs / 1000.0 - latencyS * counts.answered) / Math.max(AVERAGE_OVER_CALLS, counts.answered);
+        peakSettled.set(Math.max(peakSettled.perS(), settledPerS));
     }
 
-    private ServicePace paceOf(Priority transfer) {
-        return paces.computeIfAbsent(transfer, _ -> new ServicePace());
-    }
-
-    void reserve(Priority priority, int calls) {
-        if (priority == Priority.AUTHORIZATION) {
+    void reserve(Priority lane, int calls) {
+        if (lane == Priority.AUTHORIZATION) {
             checkoutsSeen = Math.min(AVERAGE_OVER_CALLS, checkoutsSeen + 1);
-            callsPerCheckout += (calls - callsPerCheckout) / (checkoutsSeen + 1);
+            callsPerCheckout += (calls - callsPerCheckout) / checkoutsSeen;
         }
-        reserved.get(priority.ordinal()).add(priority == Priority.AUTHORIZATION ? 1 : calls);
+        reserved.get(lane.ordinal()).add(lane == Priority.AUTHORIZATION ? 1 : calls);
     }
 
-    /** How many calls are to come from those of this priority that are reserved, and from {@code more} of them. */
-    double calls(Priority priority, int more) {
-        return (reserved.get(priority.ordinal()).count() + more)
-                * (priority == Priority.AUTHORIZATION ? callsPerCheckout : 1);
+    /** How many calls are to come from those of this lane that are reserved, and from {@code more} of them. */
+    double calls(Priority lane, long more) {
+        return (reserved.get(lane.ordinal()).count() + more) * (lane == Priority.AUTHORIZATION ? callsPerCheckout : 1);
     }
 
-    int open() {
-        return totals.open();
+    double owed(Priority lane) {
+        return calls(lane, totals.get(ACTIVE, lane) + totals.get(OVERDUE, lane));
+    }
+
+    double sentPerS(Priority lane) {
+        return sent.get(lane.ordinal()).perS();
+    }
+
+    double latencyS() {
+        return latencyS;
+    }
+
+    long open() {
+        return open;
     }
 
     boolean hasOverdueCalls() {
-        for (Priority each : Priority.OPERATIONS) {
-            if (overdue(each) > STRAY_OVERDUE_CALLS) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private int overdue(Priority priority) {
-        int count = 0;
-        for (Priority each : Priority.OPERATIONS) {
-            if (failTogether(each, priority)) {
-                count += totals.open(each, OVERDUE);
-            }
-        }
-        return count;
+        return overdue > STRAY_OVERDUE_CALLS;
     }
 
     /** A gateway that answers no payouts may still take checkouts and refunds, and so on. A checkout needs both its steps. */
-    private static boolean failTogether(Priority one, Priority other) {
-        return one == other || !(one.isTransfer() || other.isTransfer());
+    private boolean isOut(Priority lane) {
+        long calls = lane.isTransfer()
+                ? totals.get(OVERDUE, lane)
+                : totals.get(OVERDUE, Priority.AUTHORIZATION) + totals.get(OVERDUE, Priority.CAPTURE);
+        return calls > STRAY_OVERDUE_CALLS;
     }
 
-    /** A slow gateway rightly has more calls open: a checkout's two steps take its latency twice. */
-    boolean isTooLongForOutage(Priority priority) {
-        if (overdue(priority) <= STRAY_OVERDUE_CALLS) {
-            return false;
+    /** How many more calls could end in time once an outage is over. A checkout's two steps take the gateway's latency twice. */
+    double roomInOutage(Priority lane) {
+        if (!isOut(lane)) {
+            return Double.POSITIVE_INFINITY;
         }
-
-        // In an outage of everything, all that is overdue comes back at once.
-        double owed = 0;
+        double room = Math.max(MIN_PACE_PER_S, peakSettled.perS()) * (MAX_OUTAGE_BACKLOG_S + 2 * latencyS);
         for (Priority each : Priority.OPERATIONS) {
-            boolean counts = failTogether(each, priority) || overdue(Priority.AUTHORIZATION) > STRAY_OVERDUE_CALLS;
-            owed += calls(each, totals.open(each, ACTIVE) + (counts ? totals.open(each, OVERDUE) : 0));
+            // In an outage of everything, all that is overdue comes back at once.
+            room -= each == lane || isOut(Priority.AUTHORIZATION) ? owed(each) : calls(each, totals.get(ACTIVE, each));
         }
-        return owed > Math.max(MIN_PACE_PER_S, peakSettled.perS()) * (MAX_OUTAGE_BACKLOG_S + 2 * latencyS);
+        return room;
     }
 
-    boolean isRefusedAlone(Priority priority) {
-        return aloneForMs[priority.ordinal()] > 0;
-    }
-
-    boolean isSlow(Priority priority) {
-        return slowForMs.containsKey(priority);
-    }
-
-    /**
-     * How many more calls of this priority could open, and wait no longer than {@code waitS} if the gateway turned out to
-     * take no more than it does now. This is a slow start: it grows as the calls settle.
-     */
-    double window(Priority priority, double waitS) {
-        DecayingRate pace = isRefusedAlone(priority) ? settledOf.get(priority.ordinal()) : settled;
-        return Math.max(MIN_PACE_PER_S, pace.perS()) * (latencyS + waitS)
-                - calls(priority, totals.open(priority, ACTIVE));
-    }
-
-    /** The same for a {@link #isSlow slow} service, which has shown how little it takes. */
-    double slowWindow(Priority priority, double waitS) {
-        ServicePace pace = paceOf(priority);
-        // It often seems down for a while, and the calls that this leaves overdue still need its turns.
-        return Math.max(MIN_SLOW_CALLS, pace.settledPerS() * (latencyS + waitS))
-                - calls(priority, pace.active() + overdue(priority));
+    /** How many more would wait no longer than this, if the lane took no more than it does now. This is a slow start. */
+    double roomAtPace(Priority lane, double waitS) {
+        return Math.max(MIN_PACE_PER_S, settled.get(lane.ordinal()).perS()) * (latencyS + waitS)
+                - calls(lane, totals.get(ACTIVE, lane));
     }
 }

@@ -1,29 +1,19 @@
 package pay.tessaly.engine.admission;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.engine.admission.CallCounts.Count;
 
 /**
- * One node's part of one gateway's capacity. It sends calls in the order of their {@link Priority}, and admits work by how long
- * its calls would wait: the less that it matters, the shorter the wait at which it is refused.
- *
- * <p>All reactors share it, since one reactor of a small shop makes too few calls to learn from, and a run on one reactor must yield to
- * checkouts on another. While the gateway is well, a checkout and its calls only read a flag here.
+ * One node's share of one gateway's budget, which all its reactors spend. It sends calls at the rates of its {@link Lease}, and admits
+ * work whose calls can end in time. While the gateway is well and has no limit, a checkout and its calls only read a flag here.
  */
 public final class GatewayCapacity {
     /** Everything that is accepted must be final within this time. */
     public static final long FINAL_WITHIN_MS = 60_000;
-
-    /** The wait beyond which a checkout is refused, and a client's refund or payout. */
-    private static final double MAX_WAIT_S = 2;
-
-    /** A capture of a hold can be repeated later, and a shopper can't wait. */
-    private static final double MAX_CAPTURE_WAIT_S = MAX_WAIT_S / 2;
-
-    private static final double MAX_BACKGROUND_WAIT_S = MAX_WAIT_S / 4;
-
-    /** Captures, refunds and payouts get this share however many checkouts there are. Polls get no more than it. */
-    private static final double SHARE = 0.25;
 
     /** The part of its deadline that work may spend in the queue. The rest is for the gateway, retries and a failover. */
     private static final double DEADLINE_SHARE = 0.25;
@@ -31,64 +21,57 @@ public final class GatewayCapacity {
     /** Bounds the node's memory. Payouts, which a bank may keep for days, stop at half of it, and all but checkouts at three quarters. */
     private static final int MAX_OPEN_CALLS = 250_000;
 
-    /** The voids of expired holds get this share however many checkouts there are. */
-    private static final double EXPIRY_SHARE = 0.1;
-
-    /** New shoppers get this share however many wait, since those may all have walked away. */
-    private static final double CROWDED_SHARE = 0.05;
-
-    /** If a limit this low leaves one service refused far more often than checkouts, the gateway isn't full. */
-    private static final double VAIN_PER_S = 8;
-
-    /** The same goes for a limit that holds checkouts up, and leaves the service with this share refused. */
-    private static final double VAIN_SHARE = 0.5;
+    /** What a lane may have open, however few it takes. */
+    private static final int MIN_OPEN_CALLS = 4;
 
     private static final long DRAIN_MS = 5;
-    private static final String AT_RATE_LIMIT = "the card gateway is at its rate limit";
 
-    private final AdaptiveRateLimit limit = new AdaptiveRateLimit();
-    private final RefusalBursts bursts = new RefusalBursts();
-    private final CheckoutRefusals checkoutRefusals = new CheckoutRefusals();
+    /** A node that needs an owner, and has heard of none for this long, becomes it. */
+    static final long OWNERLESS_MS = 2000;
+
+    private final Supplier<Lease> declared;
+    private final Runnable findOwner;
     private final GatewayBacklog backlog = new GatewayBacklog();
     private final CallQueue queue = new CallQueue();
-    private final TokenBucket callTokens = new TokenBucket();
-    private final TokenBucket pollTokens = new TokenBucket();
-    private final TokenBucket shareTokens = new TokenBucket();
-    private final TokenBucket expiryTokens = new TokenBucket();
-    private final TokenBucket crowdTokens = new TokenBucket();
-    private final RunPace runPace = new RunPace();
     private final Crowd crowd = new Crowd();
+    private final TokenBucket tokens = new TokenBucket();
+    private final List<TokenBucket> laneTokens =
+            Priority.ALL.stream().map(_ -> new TokenBucket()).toList();
+    private final List<TokenBucket> shareTokens =
+            Arrays.stream(Work.values()).map(_ -> new TokenBucket()).toList();
+    private Lease lease;
+    private CallCounts unreported = new CallCounts();
+    private CallCounts reported = new CallCounts();
+
+    /** The report before that one, which is this node's part of the lease's total. */
+    private CallCounts counted = new CallCounts();
+
+    /** The part of the other busy nodes that it takes to be ahead of it in this round. */
+    private double place;
+
+    private long heardMs = Long.MIN_VALUE;
     private long updatedMs;
     private boolean draining;
-    private volatile boolean limited;
+    private volatile int queuedLanes;
     private volatile boolean strained;
 
-    /** What the gateway has lately shown that it takes at most. Infinite if it has shown no limit. */
-    private volatile double knownPerS = Double.POSITIVE_INFINITY;
-
-    /** The same, or failing that what a burst of refusals has hinted at. */
-    private volatile double crowdPerS = Double.POSITIVE_INFINITY;
-
-    public GatewayCapacity(long nowMs) {
+    /** @param findOwner is called on any reactor, for as long as the budget needs an owner and has none */
+    public GatewayCapacity(Supplier<Lease> declared, Runnable findOwner, long nowMs) {
+        this.declared = declared;
+        this.findOwner = findOwner;
         updatedMs = nowMs;
+        lease = declared.get();
+        adopt(lease);
     }
 
     /** If not, a call of this priority may be sent at once. */
-    public boolean mustQueue(Priority priority) {
-        return limited || priority.isPoll();
+    public boolean mustQueue(Priority lane) {
+        return (queuedLanes >> lane.ordinal() & 1) != 0;
     }
 
     /** Runs {@code send} on the caller's loop when its turn has come. */
-    public synchronized void enqueue(Priority priority, Loop loop, Runnable send) {
-        queue.add(priority, loop.nowMs(), loop, send);
-        if (!draining) {
-            drain(loop);
-        }
-    }
-
-    /** The same for a call that has had its turn, and needs one more request to make use of it. */
-    public synchronized void enqueueFirst(Priority priority, Loop loop, Runnable send) {
-        queue.addFirst(priority, loop, send);
+    public synchronized void enqueue(Priority lane, boolean goesFirst, Loop loop, Runnable send) {
+        queue.add(lane, goesFirst, loop, send);
         if (!draining) {
             drain(loop);
         }
@@ -96,15 +79,13 @@ public final class GatewayCapacity {
 
     private synchronized void drain(Loop timer) {
         advance(timer.nowMs());
-        while (callTokens.hasToken()) {
-            CallQueue.Entry next = queue.next(pollTokens.hasToken());
+        while (tokens.hasToken()) {
+            CallQueue.Entry next =
+                    queue.next(lane -> laneTokens.get(lane.ordinal()).hasToken());
             if (next == null) {
                 break;
             }
-            // Evenly spaced, a run's calls would take each of the gateway's places as it frees, and leave other nodes
-            // the refusals.
-            callTokens.take(next.priority().isTransfer() ? timer.random().nextExponential() : 1);
-            pollTokens.take(next.priority().isPoll() ? 1 : 0);
+            spend(next.priority(), 1);
             next.loop().execute(next.send());
         }
         draining = !queue.isEmpty();
@@ -113,219 +94,231 @@ public final class GatewayCapacity {
         }
     }
 
+    private void spend(Priority lane, long requests) {
+        tokens.take((double) requests);
+        laneTokens.get(lane.ordinal()).take((double) requests);
+    }
+
+    /** Takes what one reactor has counted. */
     public synchronized void report(CallCounts counts, long nowMs) {
         advance(nowMs);
         backlog.add(counts);
-        callTokens.take(-counts.unsent);
-        runPace.refused(counts.telling(Priority.PAYOUT));
-        if (!limit.isOn()) {
-            checkoutRefusals.unlimited();
+        unreported.add(counts);
+        Priority.ALL.forEach(lane -> spend(lane, counts.get(Count.OUT_OF_TURN, lane)));
+        publish();
+        if (isOwnerless(nowMs) && (counts.sum(Count.REFUSED, Priority.ALL) > 0 || lease.limitsAny())) {
+            findOwner.run();
         }
-        checkoutRefusals.observe(counts.checkoutsTaken, counts.checkoutsRefused, nowMs);
-        if (!counts.refusingAlone.isEmpty()) {
-            checkoutRefusals.keepVerdict(nowMs);
+    }
+
+    synchronized boolean isOwnerless(long nowMs) {
+        return nowMs - OWNERLESS_MS > heardMs;
+    }
+
+    synchronized Lease lease() {
+        return lease;
+    }
+
+    /** Takes the owner's lease, and gives the node's report for the next one. */
+    synchronized CallCounts renew(Lease next, Loop loop) {
+        advance(loop.nowMs());
+        heardMs = loop.nowMs();
+        place = loop.random().nextDouble();
+        counted = reported;
+        reported = unreported;
+        unreported = new CallCounts();
+        for (Count count : Count.values()) {
+            Priority.ALL.forEach(lane -> reported.add(count, lane, Math.round(reading(count, lane))));
         }
-        if (bursts.observe(counts.sent, counts.refused)) {
-            limit.metBurst(bursts.perS());
+        adopt(next);
+        return reported;
+    }
+
+    /** A node wants the rate that it has been sending at, and enough more to empty its queue in half a second. */
+    private double reading(Count count, Priority lane) {
+        return switch (count) {
+            case OPEN -> backlog.owed(lane);
+            case QUEUED -> backlog.calls(lane, queue.size(lane));
+            case WANTED_PER_MINUTE -> 60 * (backlog.sentPerS(lane) + 2 * queue.size(lane));
+            case BUSY_NODES -> Math.min(1, reading(Count.WANTED_PER_MINUTE, lane) / 60);
+            case SHOPPERS -> crowd.shoppers.doubleValue();
+            case SHOPPERS_CALLS -> crowd.calls.doubleValue();
+            default -> 0;
+        };
+    }
+
+    private void adopt(Lease next) {
+        lease = next;
+        tokens.setRate(lease.shareOf(counted));
+        int lanes = 0;
+        for (Priority lane : Priority.ALL) {
+            laneTokens.get(lane.ordinal()).setRate(lease.shareOf(lane, counted));
+            lanes |= lease.whole().isOn() || lease.of(lane).isOn() ? 1 << lane.ordinal() : 0;
         }
-        limit.observe(counts.sent, counts.answered, counts.refused, waitS(Priority.AUTHORIZATION));
+        for (Work work : Work.values()) {
+            shareTokens
+                    .get(work.ordinal())
+                    .setRate(work.share == 0 ? 0 : work.share * capacityPerS() / peers(work.lane));
+        }
+        queuedLanes = lanes;
         publish();
     }
 
-    /** Whether a service that refuses this share of its calls does so for a reason of its own, and not for the gateway's rate. */
-    public boolean refusesAlone(double refusedShare, long nowMs) {
-        if (limited) {
-            liftIfVain(refusedShare, nowMs);
-        }
-        return checkoutRefusals.areFarBelow(refusedShare, nowMs);
+    private void publish() {
+        strained = lease.whole().isOn()
+                || isSlow(Priority.AUTHORIZATION)
+                || backlog.hasOverdueCalls()
+                || backlog.open() >= MAX_OPEN_CALLS;
     }
 
-    /** Whether a service that refuses this share of its calls refuses many, though the node has a limit. */
-    public boolean refusesDespiteLimit(double refusedShare) {
-        return limited && refusedShare >= CheckoutRefusals.MIN_OWN_SHARE;
-    }
-
-    private synchronized void liftIfVain(double refusedShare, long nowMs) {
-        advance(nowMs);
-        boolean isLow = limit.learnedPerS() < VAIN_PER_S
-                || (refusedShare >= VAIN_SHARE && waitS(Priority.AUTHORIZATION) > MAX_WAIT_S / 2);
-        if (limit.isOn() && isLow && checkoutRefusals.takeForStrays(refusedShare, nowMs)) {
-            limit.lift();
-            publish();
-        }
-    }
-
-    /** Whether a service has lately refused most calls, but taken some. */
-    public synchronized boolean isSlow(Priority service) {
-        return backlog.isSlow(service);
-    }
-
-    /** The nodes time their {@link JointTrial joint trials} by it. */
-    public synchronized void setTimeOfDay(long wallMs, long nowMs) {
-        advance(nowMs);
-        limit.setTimeOfDay(wallMs);
-    }
-
+    /** A node keeps its last share while it hears no owner, for as long as an owner would have kept the limit. */
     private void advance(long nowMs) {
-        long elapsedMs = Math.max(0, nowMs - updatedMs);
+        long elapsedMs = nowMs - updatedMs;
         if (elapsedMs > 0) {
             updatedMs = nowMs;
-            limit.pass(elapsedMs);
-            bursts.pass(elapsedMs);
-            checkoutRefusals.pass(elapsedMs);
             backlog.pass(elapsedMs);
-            runPace.pass(elapsedMs, limit.learnedPerS());
-            publish();
+            tokens.refill(elapsedMs);
+            laneTokens.forEach(each -> each.refill(elapsedMs));
+            shareTokens.forEach(each -> each.refill(elapsedMs));
+            if (nowMs - RateController.LIFT_MS > heardMs && !lease.equals(declared.get())) {
+                adopt(declared.get());
+            }
         }
-        callTokens.refill(limit.perS(), elapsedMs);
-        shareTokens.refill(SHARE * limit.learnedPerS(), elapsedMs);
-        expiryTokens.refill(EXPIRY_SHARE * limit.learnedPerS(), elapsedMs);
-        crowdTokens.refill(CROWDED_SHARE * crowdPerS, elapsedMs);
-        pollTokens.refill(SHARE * limit.capacityPerS(), elapsedMs);
-    }
-
-    private void publish() {
-        limited = Double.isFinite(limit.perS());
-        knownPerS = limit.isOn() ? limit.learnedPerS() : limit.capacityPerS();
-        crowdPerS = Double.isFinite(knownPerS) ? knownPerS : bursts.perS();
-        strained = limit.isOn() || backlog.hasOverdueCalls() || backlog.open() >= MAX_OPEN_CALLS;
     }
 
     /**
      * Returns null and counts on the work, or says why it is refused.
      *
-     * @param priority of its first call
-     * @param calls how many it will make
      * @param timeoutMs after which it would be undone
      */
-    public @Nullable String admit(Priority priority, int calls, long timeoutMs, long nowMs) {
-        if (priority == Priority.AUTHORIZATION && !strained) {
+    public @Nullable String admit(Work work, int calls, long timeoutMs, long nowMs) {
+        if (work.lane == Priority.AUTHORIZATION && !strained) {
             return null;
         }
         synchronized (this) {
             advance(nowMs);
-            String why = whyClosed(priority);
-            if (why == null) {
-                why = whyTooLate(priority, calls, DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000);
+            double allowedS = DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000;
+            if (work == Work.SHOPPER) {
+                double room = capacityPerS() * Math.min(work.patienceS, 2 * allowedS)
+                        - inCluster(Count.SHOPPERS_CALLS, work.lane);
+                return room > 0 || takeShare(work, calls)
+                        ? null
+                        : "the card gateway's rate limit is taken up by the shoppers who are at 3-D Secure";
             }
-            if (why == null) {
-                backlog.reserve(priority, calls);
+            Room room = room(work, allowedS);
+            if (room.calls <= 0) {
+                return room.why;
             }
-            return why;
+            // Its own calls may take as long again, or a large order would never fit.
+            boolean isTooLarge = work != Work.CHECKOUT && calls > 2 * allowedS * capacityPerS();
+            if (isTooLarge || (roomByRank(work) <= 0 && !takeShare(work, calls))) {
+                return Room.AT_RATE_LIMIT;
+            }
+            backlog.reserve(work.lane, calls);
+            return null;
         }
+    }
+
+    /** How many calls of work that can wait may be opened now, up to {@code wanted}. They are counted on. */
+    public synchronized int takeSpare(Work work, int wanted, long nowMs) {
+        advance(nowMs);
+        double room = Math.min(
+                room(work, DEADLINE_SHARE * FINAL_WITHIN_MS / 1000).calls, roomAtPace(work.lane, 2 * work.patienceS));
+        int granted = (int) Math.clamp(Math.ceil(Math.min(room, roomByRank(work))), 0, wanted);
+        int ofShare =
+                (int) Math.clamp(Math.ceil(Math.min(room, work.share * capacityPerS() / peers(work.lane))), 0, wanted);
+        granted = granted == 0 && takeShare(work, ofShare) ? ofShare : granted;
+        backlog.reserve(work.lane, granted);
+        return granted;
+    }
+
+    private record Room(double calls, String why) {
+        static final String AT_RATE_LIMIT = "the card gateway is at its rate limit";
+
+        Room atMost(double fewer, String otherWhy) {
+            return calls > 0 && fewer < calls ? new Room(fewer, otherWhy) : this;
+        }
+    }
+
+    /** How many more calls would leave within this time, by each pace that is known of the gateway. */
+    private Room room(Work work, double allowedS) {
+        Priority lane = work.lane;
+        int quarters = lane == Priority.AUTHORIZATION ? 4 : lane == Priority.PAYOUT ? 2 : 3;
+        // A pace that was only seen counts for half: other nodes may be counting on it too, and it may fall.
+        double ofLane = Math.max(MIN_OPEN_CALLS, lease.of(lane).capacityPerS() * (backlog.latencyS() + allowedS / 2));
+        return new Room(MAX_OPEN_CALLS / 4.0 * quarters - backlog.open(), "too many calls to the card gateway are open")
+                .atMost(capacityPerS() * allowedS - queuedFrom(Priority.CAPTURE, lane), Room.AT_RATE_LIMIT)
+                .atMost(
+                        isSlow(lane) ? ofLane - inCluster(Count.OPEN, lane) : Double.POSITIVE_INFINITY,
+                        Room.AT_RATE_LIMIT)
+                .atMost(backlog.roomInOutage(lane), "the card gateway isn't answering, and open payments come first")
+                .atMost(roomAtPace(lane, allowedS / 2), "the card gateway has yet to show that it takes more");
+    }
+
+    private double roomAtPace(Priority lane, double waitS) {
+        double yieldsS = lease.whole().isOn() ? lane.yieldsMs / 1000.0 : 0;
+        return lane == Priority.AUTHORIZATION ? Double.POSITIVE_INFINITY : backlog.roomAtPace(lane, waitS + yieldsS);
+    }
+
+    /** Captures that were taken before the limit was known delay checkouts, but don't keep them out. */
+    private double roomByRank(Work work) {
+        Priority first = work == Work.CHECKOUT ? Priority.SHOPPER_READ : Priority.CAPTURE;
+        return capacityPerS() * work.patienceS
+                - queuedFrom(first, work == Work.CAPTURE ? Priority.AUTHORIZATION : work.lane);
+    }
+
+    private boolean takeShare(Work work, int calls) {
+        boolean hasToken = work.share > 0 && shareTokens.get(work.ordinal()).hasToken();
+        shareTokens.get(work.ordinal()).take(hasToken ? calls : 0);
+        return hasToken;
+    }
+
+    /** The cluster's calls that come before one of this lane. Those that wait for another lane's own limit don't. */
+    private double queuedFrom(Priority first, Priority lane) {
+        double calls = place * Math.max(0, lease.total().get(Count.BUSY_NODES, lane) - 1);
+        for (Priority ahead : Priority.OPERATIONS.subList(
+                first.ordinal(), lane.isTransfer() ? Priority.OPERATIONS.size() : lane.ordinal() + 1)) {
+            calls += Math.min(
+                    inCluster(Count.QUEUED, ahead), ahead == lane ? Double.POSITIVE_INFINITY : lease.perS(ahead));
+        }
+        return calls;
+    }
+
+    /** The owner's total, taking the other nodes to have done since what this one has. */
+    private double inCluster(Count count, Priority lane) {
+        double own = reading(count, lane);
+        return Math.max(
+                own,
+                lease.total().get(count, lane) + (double) (Math.round(own) - counted.get(count, lane)) * peers(lane));
+    }
+
+    private long peers(Priority lane) {
+        long busy = lease.total().get(Count.BUSY_NODES, lane);
+        return busy > 0 ? busy : lease.nodes();
+    }
+
+    /** For checkouts, a limit on the whole gateway says more. */
+    private boolean isSlow(Priority lane) {
+        return Double.isFinite(lease.of(lane).capacityPerS())
+                && (lane.isTransfer() || !lease.whole().isOn());
+    }
+
+    private double capacityPerS() {
+        return lease.whole().capacityPerS();
+    }
+
+    /** When the oldest call was opened that a slow lane keeps refusing, in the whole cluster. */
+    public synchronized long oldestRefusedMs(Priority lane) {
+        return isSlow(lane) ? lease.total().oldestMs(lane) : Long.MIN_VALUE;
     }
 
     public Crowd crowd() {
         return crowd;
     }
 
-    /** Says why an order that allows a challenge is refused, or gives null. Its {@code timeoutMs} starts at the pass. */
-    public @Nullable String whyCrowded(int captures, long timeoutMs, long nowMs) {
-        if (Double.isInfinite(crowdPerS)) {
-            return null;
-        }
-        synchronized (this) {
-            advance(nowMs);
-            if (crowd.hasRoom(crowdPerS, Math.min(timeoutMs, FINAL_WITHIN_MS))) {
-                return null;
-            }
-            if (!crowdTokens.hasToken()) {
-                return "the card gateway's rate limit is taken up by the shoppers who are at 3-D Secure";
-            }
-            crowdTokens.take(Crowd.callsOf(captures));
-            return null;
-        }
-    }
-
-    public boolean canReadCrowd() {
-        return crowd.canBeRead(knownPerS);
-    }
-
-    /** How many voids or payouts that can wait may be opened now, up to {@code wanted}. They are counted on. */
-    public synchronized int takeSpare(Priority priority, int wanted, long nowMs) {
-        advance(nowMs);
-        if (whyClosed(priority) != null) {
-            return 0;
-        }
-        double spare = limit.isOn()
-                ? Math.ceil((MAX_BACKGROUND_WAIT_S - waitS(priority)) * limit.learnedPerS())
-                : Double.POSITIVE_INFINITY;
-        if (goesByPace(priority)) {
-            spare = Math.min(spare, backlog.window(priority, MAX_WAIT_S / 2));
-        }
-        if (priority == Priority.PAYOUT && !limit.isOn()) {
-            spare = Math.min(spare, runPace.room());
-        }
-        int granted = Math.clamp((long) spare, 0, wanted);
-        if (priority == Priority.PAYOUT) {
-            runPace.take(granted);
-        }
-        if (granted == 0 && priority == Priority.VOID && limit.isOn() && expiryTokens.hasToken()) {
-            granted = Math.min(wanted, (int) Math.ceil(EXPIRY_SHARE * limit.learnedPerS()));
-            expiryTokens.take(granted);
-        }
-        backlog.reserve(priority, granted);
-        return granted;
-    }
-
-    private @Nullable String whyClosed(Priority priority) {
-        int mostOpen = switch (priority) {
-            case AUTHORIZATION -> MAX_OPEN_CALLS;
-            case PAYOUT -> MAX_OPEN_CALLS / 2;
-            default -> MAX_OPEN_CALLS / 4 * 3;
-        };
-        if (backlog.open() >= mostOpen) {
-            return "too many calls to the card gateway are open";
-        }
-        return backlog.isTooLongForOutage(priority)
-                ? "the card gateway isn't answering, and open payments come first"
-                : null;
-    }
-
-    private @Nullable String whyTooLate(Priority priority, int calls, double allowedS) {
-        if (priority == Priority.AUTHORIZATION) {
-            // Captures that were taken before the limit was known delay checkouts, but don't keep them out.
-            double behindOthersS = waitS(priority) - waitS(Priority.CAPTURE);
-            return behindOthersS > MAX_WAIT_S || waitS(priority) > allowedS ? AT_RATE_LIMIT : null;
-        }
-        // Half, since other nodes may be counting on the same capacity.
-        double window = backlog.isSlow(priority)
-                ? backlog.slowWindow(priority, allowedS / 2)
-                : backlog.window(priority, allowedS / 2);
-        if (goesByPace(priority) && window <= 0) {
-            return "the card gateway has yet to show that it takes more";
-        }
-        if (!limit.isOn()) {
-            return null;
-        }
-        // Its own calls may take as long again, or a large order would never fit.
-        if (waitS(priority) > allowedS || calls / limit.learnedPerS() > 2 * allowedS) {
-            return AT_RATE_LIMIT;
-        }
-        if (priority == Priority.CAPTURE
-                ? waitS(Priority.AUTHORIZATION) <= MAX_CAPTURE_WAIT_S
-                : waitS(priority) <= MAX_WAIT_S) {
-            return null;
-        }
-        if (!shareTokens.hasToken()) {
-            return AT_RATE_LIMIT;
-        }
-        shareTokens.take(calls);
-        return null;
-    }
-
-    /** Whether no learned rate says how many of these calls the gateway takes. */
-    private boolean goesByPace(Priority priority) {
-        return !limit.isOn() || backlog.isRefusedAlone(priority);
-    }
-
-    /** How long the gateway needs for the calls that come before one of this priority. */
-    private double waitS(Priority priority) {
-        double calls = 0;
-        for (Priority ahead :
-                priority.isTransfer() ? Priority.OPERATIONS : Priority.OPERATIONS.subList(0, priority.ordinal() + 1)) {
-            calls += backlog.calls(ahead, queue.size(ahead));
-        }
-        return calls / limit.learnedPerS();
+    public synchronized boolean canReadCrowd() {
+        return Crowd.canBeRead(
+                inCluster(Count.SHOPPERS, Priority.AUTHORIZATION),
+                Math.min(capacityPerS(), lease.perS(Priority.SHOPPER_READ)));
     }
 }

@@ -72,10 +72,12 @@ public final class ShardAdmission {
         }
         long timeoutMs = order.manualCapture() ? GatewayCapacity.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
         int captures = Crowd.capturesOf(order);
-        String crowded = order.threeDSecure() == null ? null : gateway.whyCrowded(captures, timeoutMs, loop.nowMs());
+        String crowded = order.threeDSecure() == null
+                ? null
+                : gateway.admit(Work.SHOPPER, Crowd.callsOf(captures), timeoutMs, loop.nowMs());
         return crowded != null
                 ? Answer.overloaded(crowded)
-                : admit(true, gateway, Priority.AUTHORIZATION, 1 + captures, timeoutMs);
+                : admit(true, gateway, Work.CHECKOUT, 1 + captures, timeoutMs);
     }
 
     /** The capture of a hold. Its goods may be shipped, so it must never time out in our own queue. */
@@ -93,41 +95,41 @@ public final class ShardAdmission {
         boolean swellsCrowd = hold.order().threeDSecure() != null
                 && hold.phase() == Checkout.Phase.AUTHORIZING
                 && Crowd.callsOf(Crowd.capturesOf(hold) + legs) > Crowd.callsOf(0);
-        String crowded = swellsCrowd ? gateway.whyCrowded(legs, timeoutMs, loop.nowMs()) : null;
-        return crowded != null ? Answer.overloaded(crowded) : admit(false, gateway, Priority.CAPTURE, legs, timeoutMs);
+        String crowded = swellsCrowd ? gateway.admit(Work.SHOPPER, Crowd.callsOf(legs), timeoutMs, loop.nowMs()) : null;
+        return crowded != null ? Answer.overloaded(crowded) : admit(false, gateway, Work.CAPTURE, legs, timeoutMs);
     }
 
     public @Nullable Answer refunds(GatewayCapacity gateway, int count) {
-        return admit(true, gateway, Priority.REFUND, count, GatewayCapacity.FINAL_WITHIN_MS);
+        return admit(true, gateway, Work.REFUND, count, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** One that a client asks for. */
     public @Nullable Answer payout(GatewayCapacity gateway) {
-        return admit(true, gateway, Priority.PAYOUT, 1, GatewayCapacity.FINAL_WITHIN_MS);
+        return admit(true, gateway, Work.PAYOUT, 1, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** The cancel of a hold. */
     public @Nullable Answer cancel(GatewayCapacity gateway) {
-        return admit(false, gateway, Priority.VOID, 1, GatewayCapacity.FINAL_WITHIN_MS);
+        return admit(false, gateway, Work.CANCEL, 1, GatewayCapacity.FINAL_WITHIN_MS);
     }
 
     /** How many voids of expired holds may start now. They are accepted work, so no cap stops them. Ask again soon, since it starts slowly. */
     public int takeSpare(GatewayCapacity gateway, int wanted) {
-        return takeSpare(List.of(gateway), Priority.VOID, wanted);
+        return takeSpare(List.of(gateway), Work.EXPIRY, wanted);
     }
 
     /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(List<GatewayCapacity> gateways, int wanted) {
-        return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(gateways, Priority.PAYOUT, wanted) : 0;
+        return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(gateways, Work.RUN, wanted) : 0;
     }
 
-    private int takeSpare(List<GatewayCapacity> gateways, Priority priority, int wanted) {
+    private int takeSpare(List<GatewayCapacity> gateways, Work work, int wanted) {
         boolean slow = leader.backlogMs() > PendingWrites.TARGET_DELAY_MS / 2;
         if (wanted <= 0 || (slow && loop.nowMs() < nextSlowStepMs)) {
             return 0;
         }
         int granted = gateways.stream()
-                .mapToInt(gateway -> gateway.takeSpare(priority, wanted, loop.nowMs()))
+                .mapToInt(gateway -> gateway.takeSpare(work, wanted, loop.nowMs()))
                 .min()
                 .orElse(0);
         if (granted > 0) {
@@ -136,11 +138,10 @@ public final class ShardAdmission {
         return granted;
     }
 
-    private @Nullable Answer admit(
-            boolean newSaga, GatewayCapacity gateway, Priority priority, int calls, long timeoutMs) {
+    private @Nullable Answer admit(boolean newSaga, GatewayCapacity gateway, Work work, int calls, long timeoutMs) {
         String why = whyFull(newSaga);
         if (why == null) {
-            why = gateway.admit(priority, calls, timeoutMs, loop.nowMs());
+            why = gateway.admit(work, calls, timeoutMs, loop.nowMs());
         }
         return why == null ? null : Answer.overloaded(why);
     }

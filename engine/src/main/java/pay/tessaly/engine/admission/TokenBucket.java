@@ -4,10 +4,16 @@ package pay.tessaly.engine.admission;
 final class TokenBucket {
     private static final double DEPTH_S = 0.05;
 
-    private double tokens;
+    private double tokens = Double.POSITIVE_INFINITY;
+    private double perS;
 
-    /** @param perS infinite for no limit */
-    void refill(double perS, long elapsedMs) {
+    /** @param newPerS infinite for no limit */
+    void setRate(double newPerS) {
+        perS = newPerS;
+        refill(0);
+    }
+
+    void refill(long elapsedMs) {
         tokens = Double.isInfinite(perS) ? perS : Math.min(1 + perS * DEPTH_S, tokens + perS * elapsedMs / 1000);
     }
 

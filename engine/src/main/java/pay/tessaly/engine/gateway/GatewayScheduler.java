@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.admission.CallCounts;
+import pay.tessaly.engine.admission.CallCounts.Count;
 import pay.tessaly.engine.admission.CallCounts.State;
 import pay.tessaly.engine.admission.GatewayCapacity;
 import pay.tessaly.engine.admission.Priority;
@@ -38,18 +39,8 @@ public final class GatewayScheduler {
     /** A void or reversal that has been declined this often ranks with the polls. */
     private static final int PROMPT_ATTEMPTS = 8;
 
-    /** A call that is still refused at this request, while new ones are taken, is refused for its own sake. */
-    private static final int STUCK_REQUESTS = 5;
-
-    /** A call that has made this many requests has waited about 15 s. */
-    private static final int UNLUCKY_REQUESTS = 9;
-
-    private static final long UNLUCKY_PAUSE_MS = 1000;
-
-    /** The same for one that is told to wait. It is back as soon as it may be, ahead of newer calls that were told the same. */
-    private static final int UNLUCKY_PUT_OFF_REQUESTS = 4;
-
-    private static final long UNLUCKY_PUT_OFF_PAUSE_MS = 100;
+    /** A call that is still refused at this age counts as overdue. */
+    private static final long OVERDUE_MS = 3000;
 
     private final Loop loop;
     private final Gateway gateway;
@@ -61,8 +52,7 @@ public final class GatewayScheduler {
     private final Meters meters;
     private final Set<InFlightCall> unknown = new HashSet<>();
     private final Set<InFlightCall> polled = new HashSet<>();
-    private final RefusingServices refusing;
-    private CallCounts counts = new CallCounts();
+    private final CallCounts counts = new CallCounts();
     private GatewayHealth.Sightings seen = new GatewayHealth.Sightings();
     private boolean reportDue;
     private long safeWindowMs;
@@ -89,8 +79,6 @@ public final class GatewayScheduler {
         this.capacity = capacity;
         this.timeouts = timeouts;
         this.meters = meters;
-        refusing = new RefusingServices(loop, this::sendInTurn, capacity::isSlow);
-
         setKeyTtl(agreedKeyTtlMs.getAsLong());
         loop.every(1000, () -> {
             setKeyTtl(agreedKeyTtlMs.getAsLong());
@@ -169,45 +157,27 @@ public final class GatewayScheduler {
         return Priority.of(inFlightCall.kind);
     }
 
-    /** The service that its latest request went to. */
-    private static Priority askedOf(InFlightCall inFlightCall) {
-
-        return inFlightCall.isPending() ? Priority.pollOf(inFlightCall.kind) : serviceOf(inFlightCall);
-    }
-
-    /** If the gateway refuses all checkouts, there is nothing to protect from the limit that this brings. */
-    private static boolean mayBeDownAlone(InFlightCall inFlightCall) {
-        return Priority.of(inFlightCall.kind).isTransfer();
-    }
-
+    /** A crowd's captures can queue for half a minute, and there is no time for that twice. */
     void enqueue(InFlightCall inFlightCall) {
-        if (inFlightCall.state != State.OVERDUE
-                || refusing.isEmpty()
-                || !refusing.holdBack(serviceOf(inFlightCall), inFlightCall)) {
-            sendInTurn(inFlightCall);
-        }
-    }
-
-    private void sendInTurn(InFlightCall inFlightCall) {
-        Priority priority = priorityOf(inFlightCall);
-        if (!capacity.mustQueue(priority)) {
-            send(inFlightCall);
-        } else if (priority == Priority.CAPTURE
-                && inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED) {
-            // A crowd's captures can queue for half a minute, and there is no time for that twice.
-            capacity.enqueueFirst(priority, loop, () -> send(inFlightCall));
-        } else {
-            capacity.enqueue(priority, loop, () -> send(inFlightCall));
-        }
+        Priority lane = priorityOf(inFlightCall);
+        sendInTurn(
+                inFlightCall,
+                lane,
+                lane == Priority.CAPTURE
+                        && capacity.mustQueue(lane)
+                        && inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED);
     }
 
     /** A look-up allows a copy for only a few seconds. At the end of a long queue it would run out, again and again. */
     void enqueueAfterLookUp(InFlightCall inFlightCall) {
-        Priority priority = priorityOf(inFlightCall);
-        if (capacity.mustQueue(priority)) {
-            capacity.enqueueFirst(priority, loop, () -> send(inFlightCall));
+        sendInTurn(inFlightCall, priorityOf(inFlightCall), true);
+    }
+
+    private void sendInTurn(InFlightCall inFlightCall, Priority lane, boolean goesFirst) {
+        if (capacity.mustQueue(lane)) {
+            capacity.enqueue(lane, goesFirst, loop, () -> send(inFlightCall, lane));
         } else {
-            send(inFlightCall);
+            send(inFlightCall, lane);
         }
     }
 
@@ -217,29 +187,24 @@ public final class GatewayScheduler {
                 : inFlightCall.priority();
     }
 
-    private void send(InFlightCall inFlightCall) {
+    private void send(InFlightCall inFlightCall, Priority lane) {
         if (inFlightCall.proceed()) {
-            counts().sent();
+            counts().add(Count.SENT, lane, 1);
             seen.requests++;
             seen.authorizations +=
                     inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.isSending() ? 1 : 0;
         } else {
-            counts().unsent();
+            counts().add(Count.OUT_OF_TURN, lane, -1);
         }
     }
 
     /** @param first whether it answers the call's first request */
     void observe(InFlightCall inFlightCall, GatewayResult gatewayResult, long askedMs, boolean first) {
         long tookMs = loop.nowMs() - askedMs;
-        note(gatewayResult, tookMs);
+        note(priorityOf(inFlightCall), gatewayResult, tookMs);
         seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && gatewayResult.isOperation() ? 1 : 0;
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
-            refused(inFlightCall, tookMs);
-            if (first && askedOf(inFlightCall).isTransfer()) {
-                counts().refusedFirst(askedOf(inFlightCall));
-                refusing.answeredFirst(askedOf(inFlightCall), true);
-            }
-            hurryIfUnlucky(inFlightCall, retryAfterMs);
+            refused(inFlightCall, retryAfterMs, first);
         } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
             move(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
@@ -250,19 +215,8 @@ public final class GatewayScheduler {
             move(inFlightCall, State.WAITING);
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
-            counts().answered(tookMs);
-            if (!Priority.of(inFlightCall.kind).isTransfer()) {
-                counts().checkoutCall(true);
-            }
-            if (!refusing.isEmpty() && inFlightCall.showsServiceUp(gatewayResult)) {
-                noteIfSlow(inFlightCall, gatewayResult);
-                if (first) {
-                    refusing.answeredFirst(askedOf(inFlightCall), false);
-                }
-                // An error frees the calls that wait, but a service that makes nothing may well be down.
-                int refusals = refusing.took(askedOf(inFlightCall));
-                counts().refused(gatewayResult.isOperation() ? refusals : 0);
-            }
+            counts.add(Count.ANSWERED, serviceOf(inFlightCall), 1);
+            counts.add(Count.ANSWER_MS, serviceOf(inFlightCall), tookMs);
             if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
                 move(inFlightCall, State.WAITING);
             } else if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION) {
@@ -272,91 +226,40 @@ public final class GatewayScheduler {
         }
     }
 
-    /** A service that is down takes nothing. A node without checkouts can't tell whose limit it meets, and sets its own. */
-    private void noteIfSlow(InFlightCall inFlightCall, GatewayResult answer) {
-        Priority asked = askedOf(inFlightCall);
-        double share = refusing.refusedShare(asked);
-        if (asked.isTransfer()
-                && answer.isOperation()
-                && (capacity.refusesAlone(share, loop.nowMs()) || capacity.refusesDespiteLimit(share))) {
-            counts().tookAmongRefusals(asked, inFlightCall.progress().requests());
-        }
-    }
-
-    /** A slow service takes whichever call comes next. New calls pause least, so without this an old one could lose for minutes. */
-    private void hurryIfUnlucky(InFlightCall inFlightCall, long retryAfterMs) {
-        int requests = inFlightCall.progress().requests();
-        boolean isPutOff = retryAfterMs > 0;
-        if (requests >= (isPutOff ? UNLUCKY_PUT_OFF_REQUESTS : UNLUCKY_REQUESTS)
-                && capacity.isSlow(askedOf(inFlightCall))) {
-            long pauseMs = isPutOff ? UNLUCKY_PUT_OFF_PAUSE_MS : UNLUCKY_PAUSE_MS;
-            loop.schedule(retryAfterMs + loop.random().nextLong(pauseMs / 2, pauseMs), () -> {
-                if (inFlightCall.progress().requests() == requests) {
-                    inFlightCall.hurry();
-                }
-            });
-        }
-    }
-
-    private void refused(InFlightCall inFlightCall, long tookMs) {
-        if (!Priority.of(inFlightCall.kind).isTransfer()) {
-            counts().checkoutCall(false);
-        }
-        if (!mayBeDownAlone(inFlightCall)) {
-            counts().refused(1);
-        } else if (refusedBy(inFlightCall, askedOf(inFlightCall), tookMs) && !inFlightCall.isPending()) {
+    /** A slow service takes whichever call comes next, and new calls pause least. So the cluster's oldest hardly pauses. */
+    private void refused(InFlightCall inFlightCall, long retryAfterMs, boolean first) {
+        Priority lane = priorityOf(inFlightCall);
+        long sinceMs = inFlightCall.call().sinceMs();
+        counts.add(Count.REFUSED_AT_ONCE, lane, first ? 1 : 0);
+        if (!first && loop.wallMs() - sinceMs >= OVERDUE_MS && !inFlightCall.isPending()) {
             move(inFlightCall, State.OVERDUE);
+            counts.refusedCallOf(lane, sinceMs);
+            if (lane.isTransfer() && sinceMs <= capacity.oldestRefusedMs(lane)) {
+                loop.schedule(retryAfterMs + RetrySchedule.pauseMs(0, loop.random()), inFlightCall::hurry);
+            }
         }
     }
 
-    /** Returns whether the service is down. */
-    private boolean refusedBy(InFlightCall inFlightCall, Priority service, long tookMs) {
-        boolean alone = isRefusedAlone(inFlightCall, service);
-        if (alone) {
-            counts().refusedAlone(service, tookMs);
-        }
-        return refusing.refused(service, alone);
-    }
-
-    /** Whether the call's latest refusal was for a reason other than the gateway's rate. */
-    private boolean isRefusedAlone(InFlightCall inFlightCall, Priority service) {
-        return capacity.refusesAlone(refusing.refusedShare(service), loop.nowMs())
-                || (service.isTransfer()
-                        && inFlightCall.progress().requests() >= STUCK_REQUESTS
-                        && refusing.takesNewCalls(service));
-    }
-
-    /** For a request that belongs to no open call, and that its maker paces. */
+    /** For a request that belongs to no open call, and that its maker paces. It is paid for afterwards. */
     void observeUnqueued(GatewayResult gatewayResult, long askedMs) {
-        countUnqueued(gatewayResult, askedMs);
-        if (gatewayResult instanceof GatewayResult.Throttled) {
-            counts().refused(1);
-        }
+        counts.add(Count.OUT_OF_TURN, Priority.POLL, 1);
+        observeRead(Priority.POLL, gatewayResult, askedMs);
     }
 
-    /** The same for the read of a checkout's challenge. */
-    void observeShopperRead(GatewayResult gatewayResult, long askedMs) {
-        countUnqueued(gatewayResult, askedMs);
-        Priority reads = Priority.SHOPPER_READ;
-        if (gatewayResult instanceof GatewayResult.Throttled) {
-            refusing.refused(reads, false);
-        } else if (gatewayResult.isOperation()) {
-            counts().refused(refusing.took(reads));
-        }
+    /** The same for one that has had its turn in this lane. */
+    void observeRead(Priority lane, GatewayResult gatewayResult, long askedMs) {
+        counts.add(Count.SENT, lane, 1);
+        note(lane, gatewayResult, loop.nowMs() - askedMs);
     }
 
-    private void countUnqueued(GatewayResult gatewayResult, long askedMs) {
-        long tookMs = loop.nowMs() - askedMs;
-        note(gatewayResult, tookMs);
-        counts().sent();
-        if (gatewayResult.isAnswer()) {
-            counts().answered(tookMs);
-        }
-    }
-
-    private void note(GatewayResult gatewayResult, long tookMs) {
+    private void note(Priority lane, GatewayResult gatewayResult, long tookMs) {
+        reportSoon();
         callMeters.called(gatewayResult.result(), tookMs);
         heard(gatewayResult, tookMs);
+        if (gatewayResult instanceof GatewayResult.Throttled) {
+            counts.add(Count.REFUSED, lane, 1);
+            counts.add(Count.REFUSAL_MS, lane, tookMs);
+        }
     }
 
     /** One that says it is busy isn't silent. */
@@ -384,7 +287,8 @@ public final class GatewayScheduler {
 
     private void move(InFlightCall inFlightCall, State to) {
         if (!inFlightCall.isOver()) {
-            counts().moved(serviceOf(inFlightCall), inFlightCall.state, to);
+            counts.add(inFlightCall.state, serviceOf(inFlightCall), -1);
+            counts.add(to, serviceOf(inFlightCall), 1);
             inFlightCall.state = to;
         }
     }
@@ -392,7 +296,8 @@ public final class GatewayScheduler {
     void opened(InFlightCall inFlightCall) {
         open++;
         failingUndoings += isFailingUndoing(inFlightCall) ? 1 : 0;
-        counts().opened(serviceOf(inFlightCall));
+        counts().add(Count.OPENED, serviceOf(inFlightCall), 1);
+        counts.add(State.ACTIVE, serviceOf(inFlightCall), 1);
         if (inFlightCall.isPending() || isRepeatedUndoing(inFlightCall)) {
             move(inFlightCall, State.WAITING);
         }
@@ -425,7 +330,8 @@ public final class GatewayScheduler {
     void closed(InFlightCall inFlightCall, boolean settled, boolean wasUnknown) {
         open--;
         failingUndoings -= isFailingUndoing(inFlightCall) ? 1 : 0;
-        counts().closed(serviceOf(inFlightCall), inFlightCall.state, settled);
+        counts().add(Count.SETTLED, serviceOf(inFlightCall), settled ? 1 : 0);
+        counts.add(inFlightCall.state, serviceOf(inFlightCall), -1);
         if (wasUnknown) {
             unknown.remove(inFlightCall);
         }
@@ -449,10 +355,9 @@ public final class GatewayScheduler {
 
     private void report() {
         reportDue = false;
-        capacity.setTimeOfDay(loop.wallMs(), loop.nowMs());
         health.report(seen, loop.nowMs());
         seen = new GatewayHealth.Sightings();
         capacity.report(counts, loop.nowMs());
-        counts = new CallCounts();
+        counts.clear();
     }
 }

@@ -309,7 +309,7 @@ public final class WaitingShoppers {
         }
         long askedMs = dispatcher.loop().nowMs();
         gateway().read(wait.call, wait.challenge.operation(), answer -> {
-            scheduler.observeShopperRead(answer, askedMs);
+            scheduler.observeRead(Priority.SHOPPER_READ, answer, askedMs);
             if (passedInTime(wait, answer)) {
                 dispatcher.commit(new CheckoutCommand.PassedInTime(id));
             } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
@@ -354,7 +354,11 @@ public final class WaitingShoppers {
 
     private void enqueue(Priority priority, Runnable send) {
         capacity()
-                .enqueue(priority, dispatcher.loop(), () -> dispatcher.leader().ifLeading(send));
+                .enqueue(
+                        priority,
+                        false,
+                        dispatcher.loop(),
+                        () -> dispatcher.leader().ifLeading(send));
     }
 
     private GatewayCapacity capacity() {

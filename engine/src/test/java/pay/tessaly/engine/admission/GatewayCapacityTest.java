@@ -8,39 +8,57 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.SteppedLoop;
+import pay.tessaly.engine.admission.CallCounts.Count;
 import pay.tessaly.engine.admission.CallCounts.State;
 
 class GatewayCapacityTest {
     private static final long TIMEOUT_MS = 900_000;
 
     private final SteppedLoop loop = new SteppedLoop();
-    private final GatewayCapacity capacity = new GatewayCapacity(0);
+    private Lease declared = Lease.declared(0, 0, 0, 1);
+    private final GatewayCapacity capacity = new GatewayCapacity(() -> declared, () -> {}, -1);
+    private final Ratekeeper keeper = new Ratekeeper(declared);
+    private Lease nextLease = declared;
 
     private void open(int calls, Priority service, State state) {
         CallCounts counts = new CallCounts();
-        for (int i = 0; i < calls; i++) {
-            counts.opened(service);
-            counts.moved(service, State.ACTIVE, state);
-        }
+        counts.add(state, service, calls);
         capacity.report(counts, loop.nowMs);
+    }
+
+    private void count(Count count, Priority lane, int calls) {
+        CallCounts counts = new CallCounts();
+        counts.add(count, lane, calls);
+        capacity.report(counts, loop.nowMs);
+    }
+
+    /** One of the owner's. */
+    private void round() {
+        loop.nowMs += 200;
+        nextLease = keeper.next(capacity.renew(nextLease, loop), 1, 200, declared);
+    }
+
+    /** For a second. */
+    private void send(int calls, int refused) {
+        for (int i = 0; i < 5; i++) {
+            count(Count.SENT, Priority.CAPTURE, calls / 5);
+            count(Count.REFUSED, Priority.CAPTURE, (refused + i) / 5);
+            round();
+        }
     }
 
     private void limitTo100() {
-        CallCounts counts = new CallCounts();
-        counts.sent = 300;
-        counts.refused = 200;
-        capacity.report(counts, loop.nowMs);
+        send(300, 200);
     }
 
-    private @Nullable String ask(Priority priority) {
-        return capacity.admit(priority, 1, TIMEOUT_MS, loop.nowMs);
+    private @Nullable String ask(Work work) {
+        return capacity.admit(work, 1, TIMEOUT_MS, loop.nowMs);
     }
 
     private int capturesTaken(long timeoutMs) {
         int taken = 0;
-        while (taken < 1_000_000 && capacity.admit(Priority.CAPTURE, 1, timeoutMs, loop.nowMs) == null) {
+        while (taken < 1_000_000 && capacity.admit(Work.CAPTURE, 1, timeoutMs, loop.nowMs) == null) {
             taken++;
         }
         return taken;
@@ -50,111 +68,70 @@ class GatewayCapacityTest {
     void aGatewayThatHasShownNothingGetsOnlyTheCapturesThatASmallOneCouldFinish() {
         assertThat(capturesTaken(8000)).isEqualTo(30);
         assertThat(30 + capturesTaken(TIMEOUT_MS)).isEqualTo(225);
-        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+        assertThat(ask(Work.CHECKOUT)).isNull();
     }
 
     @Test
     void theWindowGrowsAsCallsSettle() {
-        CallCounts counts = new CallCounts();
-        counts.settled = 1000;
-        capacity.report(counts, 0);
+        count(Count.SETTLED, Priority.CAPTURE, 1000);
         assertThat(capturesTaken(TIMEOUT_MS)).isEqualTo(7500);
     }
 
     @Test
     void asTheQueueGrowsRunsStopFirstThenCapturesThenCheckouts() {
-        limitTo100();
-        assertThat(capacity.takeSpare(Priority.PAYOUT, 1000, 0)).isEqualTo(50);
-        assertThat(capacity.takeSpare(Priority.PAYOUT, 1000, 0)).isZero();
+        declared = Lease.declared(100, 0, 0, 1);
+        assertThat(capacity.takeSpare(Work.RUN, 1000, 0)).isEqualTo(50);
+        assertThat(capacity.takeSpare(Work.RUN, 1000, 0)).isZero();
         assertThat(capturesTaken(TIMEOUT_MS)).isBetween(100, 103);
         for (int i = 0; i < 150; i++) {
-            assertThat(ask(Priority.AUTHORIZATION)).isNull();
+            assertThat(ask(Work.CHECKOUT)).isNull();
         }
         for (int i = 0; i < 50; i++) {
-            ask(Priority.AUTHORIZATION);
+            ask(Work.CHECKOUT);
         }
-        assertThat(ask(Priority.AUTHORIZATION)).contains("rate limit");
-    }
-
-    /** How many payouts a run opens in this time, if each is made at once. */
-    private int runFor(long ms, long stepMs) {
-        int opened = 0;
-        for (long endMs = loop.nowMs + ms; loop.nowMs < endMs; ) {
-            loop.nowMs += stepMs;
-            int granted = capacity.takeSpare(Priority.PAYOUT, 500, loop.nowMs);
-            CallCounts counts = new CallCounts();
-            for (int i = 0; i < granted; i++) {
-                counts.opened(Priority.PAYOUT);
-                counts.sent();
-                counts.answered(0);
-                counts.closed(Priority.PAYOUT, State.ACTIVE, true);
-            }
-            capacity.report(counts, loop.nowMs);
-            opened += granted;
-        }
-        return opened;
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {20, 100, 300})
-    void aRunStartsSlowlyAndIsThenHeldBackNoMore(long stepMs) {
-        assertThat(runFor(1000, stepMs)).isBetween(10, 50);
-        runFor(15_000, stepMs);
-        assertThat(runFor(stepMs, stepMs)).isEqualTo(500);
+        assertThat(ask(Work.CHECKOUT)).contains("rate limit");
     }
 
     @Test
-    void aLimitThatIsLiftedFreesARunOnlyByDegrees() {
-        limitTo100();
-        loop.nowMs += 19_000;
-        runFor(1100, 100);
-        assertThat(capacity.mustQueue(Priority.AUTHORIZATION)).isFalse();
-        assertThat(runFor(5000, 100)).isBetween(500, 1500);
-
-        runFor(60_000, 100);
-        assertThat(runFor(100, 100)).isEqualTo(500);
-    }
-
-    @Test
-    @ExpectedToFail(value = "crowd-of-reads-keeps-checkouts-out", withExceptions = AssertionError.class)
     void aCrowdIsNotReadAllAtOnceSoonAfterALimit() {
         limitTo100();
-        loop.nowMs += 35_000;
+        for (int second = 0; second < 35; second++) {
+            send(0, 0);
+        }
         List<Integer> sent = new ArrayList<>();
         for (int i = 0; i < 2000; i++) {
             capacity.crowd().join(1);
         }
-        capacity.report(new CallCounts(), loop.nowMs);
         Priority priority = capacity.canReadCrowd() ? Priority.SHOPPER_READ : Priority.PAYOUT_POLL;
         for (int i = 0; i < 2000; i++) {
-            capacity.enqueue(priority, loop, () -> sent.add(1));
+            capacity.enqueue(priority, false, loop, () -> sent.add(1));
         }
         assertThat(sent.size()).isLessThan(1000);
     }
 
     @Test
-    void aLowLimitUnderWhichCheckoutsAreOftenRefusedShowsNoStrays() {
-        CheckoutRefusals refusals = new CheckoutRefusals();
-        refusals.observe(4, 4, 0);
-        refusals.pass(3000);
-        refusals.observe(2, 0, 3000);
-        assertThat(refusals.takeForStrays(0.5, 3000)).isFalse();
-
-        refusals.observe(40, 0, 3000);
-        assertThat(refusals.takeForStrays(0.5, 3000)).isTrue();
+    void aNodeThatHearsNoOwnerKeepsItsShareForAWhile() {
+        limitTo100();
+        loop.nowMs += 30_000;
+        assertThat(capacity.takeSpare(Work.RUN, 1000, loop.nowMs)).isEqualTo(50);
+        loop.nowMs += 10_000;
+        assertThat(ask(Work.CHECKOUT)).isNull();
+        assertThat(capacity.mustQueue(Priority.CAPTURE)).isFalse();
     }
 
     @Test
     void callsGoInTheOrderOfPriorityUntilOneHasYieldedForLongEnough() {
         List<String> sent = new ArrayList<>();
         CallQueue queue = new CallQueue();
-        queue.add(Priority.PAYOUT_POLL, 0, loop, () -> sent.add("payout's poll"));
-        queue.add(Priority.POLL, 0, loop, () -> sent.add("poll"));
-        queue.add(Priority.PAYOUT, 0, loop, () -> sent.add("payout"));
-        queue.add(Priority.AUTHORIZATION, 0, loop, () -> sent.add("authorization"));
-        queue.add(Priority.CAPTURE, 1000, loop, () -> sent.add("capture"));
-        queue.add(Priority.CAPTURE, 6000, loop, () -> sent.add("late capture"));
-        for (var next = queue.next(true); next != null; next = queue.next(true)) {
+        queue.add(Priority.PAYOUT_POLL, false, loop, () -> sent.add("payout's poll"));
+        queue.add(Priority.POLL, false, loop, () -> sent.add("poll"));
+        queue.add(Priority.PAYOUT, false, loop, () -> sent.add("payout"));
+        queue.add(Priority.AUTHORIZATION, false, loop, () -> sent.add("authorization"));
+        loop.nowMs = 1000;
+        queue.add(Priority.CAPTURE, false, loop, () -> sent.add("capture"));
+        loop.nowMs = 6000;
+        queue.add(Priority.CAPTURE, false, loop, () -> sent.add("late capture"));
+        for (var next = queue.next(_ -> true); next != null; next = queue.next(_ -> true)) {
             next.send().run();
         }
         assertThat(sent).containsExactly("capture", "authorization", "payout", "late capture", "poll", "payout's poll");
@@ -164,53 +141,40 @@ class GatewayCapacityTest {
     void payoutsThatAreUnansweredOrPendingStopNoCheckout() {
         open(5000, Priority.PAYOUT, State.OVERDUE);
         open(130_000, Priority.PAYOUT, State.WAITING);
-        assertThat(ask(Priority.PAYOUT)).isNotNull();
-        assertThat(capacity.takeSpare(Priority.PAYOUT, 1, 0)).isZero();
-        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+        assertThat(ask(Work.PAYOUT)).isNotNull();
+        assertThat(capacity.takeSpare(Work.RUN, 1, 0)).isZero();
+        assertThat(ask(Work.CHECKOUT)).isNull();
     }
 
     @Test
     void norDoTheyStopRefundsCapturesOrVoids() {
         open(5000, Priority.PAYOUT, State.OVERDUE);
         open(130_000, Priority.PAYOUT, State.WAITING);
-        assertThat(ask(Priority.REFUND)).isNull();
-        assertThat(ask(Priority.CAPTURE)).isNull();
-        assertThat(capacity.takeSpare(Priority.VOID, 1, 0)).isOne();
-    }
-
-    private void send100(int refused) {
-        send(100, refused);
-    }
-
-    private void send(int calls, int refused) {
-        loop.nowMs += 1000;
-        CallCounts counts = new CallCounts();
-        counts.sent = calls;
-        counts.answered = calls - refused;
-        counts.refused = refused;
-        capacity.report(counts, loop.nowMs);
+        assertThat(ask(Work.REFUND)).isNull();
+        assertThat(ask(Work.CAPTURE)).isNull();
+        assertThat(capacity.takeSpare(Work.EXPIRY, 1, 0)).isOne();
     }
 
     private @Nullable String whyCrowded() {
-        capacity.whyCrowded(4, TIMEOUT_MS, loop.nowMs);
-        return capacity.whyCrowded(4, TIMEOUT_MS, loop.nowMs);
+        capacity.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs);
+        return capacity.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs);
     }
 
     @Test
-    void aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot() {
+    void aBurstOfRefusalsBoundsTheCrowdAndSteadyStraysDoNot() {
         for (int i = 0; i < 2000; i++) {
             capacity.crowd().join(4);
         }
-        send100(0);
+        send(100, 0);
         assertThat(whyCrowded()).isNull();
 
-        send100(5);
-        send100(0);
-        assertThat(capacity.mustQueue(Priority.AUTHORIZATION)).isFalse();
+        send(100, 30);
+        send(60, 0);
         assertThat(whyCrowded()).contains("3-D Secure");
 
         for (int second = 0; second < 60; second++) {
-            send100(5);
+            int calls = (int) Math.min(100, nextLease.whole().perS());
+            send(calls, Math.round(calls / 20f));
         }
         assertThat(whyCrowded()).isNull();
     }
@@ -222,7 +186,6 @@ class GatewayCapacityTest {
         for (int i = 0; i < 5000; i++) {
             capacity.crowd().join(4);
         }
-        send100(30);
         assertThat(whyCrowded()).contains("3-D Secure");
 
         for (int second = 1; second <= 600; second++) {
@@ -235,24 +198,12 @@ class GatewayCapacityTest {
 
     /** For 10 s, the gateway takes two refunds a second and refuses ten, while it takes twenty captures and has fifty open. */
     private void refundSlowlyBesideCaptures() {
-        Priority slow = Priority.REFUND;
-        Priority healthy = Priority.CAPTURE;
-        for (int step = 0; step < 20; step++) {
-            loop.nowMs += 500;
-            CallCounts counts = new CallCounts();
-            for (int i = 0; i < 5; i++) {
-                counts.refusedFirst(slow);
-            }
-            counts.opened(slow);
-            counts.tookAmongRefusals(slow, 2);
-            counts.closed(slow, State.ACTIVE, true);
-            for (int i = 0; i < 10; i++) {
-                counts.opened(healthy);
-                if (step >= 5) {
-                    counts.closed(healthy, State.ACTIVE, true);
-                }
-            }
-            capacity.report(counts, loop.nowMs);
+        open(50, Priority.CAPTURE, State.ACTIVE);
+        for (int step = 0; step < 50; step++) {
+            count(Count.REFUSED_AT_ONCE, Priority.REFUND, 2);
+            count(Count.SETTLED, Priority.REFUND, step % 5 % 2);
+            count(Count.SETTLED, Priority.CAPTURE, 4);
+            round();
         }
     }
 
@@ -260,7 +211,7 @@ class GatewayCapacityTest {
     void aSlowServiceGetsWorkByItsOwnPace() {
         refundSlowlyBesideCaptures();
         int taken = 0;
-        while (ask(Priority.REFUND) == null) {
+        while (ask(Work.REFUND) == null) {
             taken++;
         }
 
@@ -270,20 +221,18 @@ class GatewayCapacityTest {
     @Test
     void openCallsAreCapped() {
         open(249_999, Priority.CAPTURE, State.ACTIVE);
-        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+        assertThat(ask(Work.CHECKOUT)).isNull();
         open(1, Priority.CAPTURE, State.ACTIVE);
-        assertThat(ask(Priority.AUTHORIZATION)).contains("too many calls");
+        assertThat(ask(Work.CHECKOUT)).contains("too many calls");
     }
 
     @Test
     void anOutageDoesNotLowerThePaceThatItsBacklogIsJudgedBy() {
-        CallCounts counts = new CallCounts();
-        counts.settled = 1000;
-        capacity.report(counts, 0);
+        count(Count.SETTLED, Priority.CAPTURE, 1000);
         open(10_000, Priority.CAPTURE, State.OVERDUE);
         loop.nowMs = 600_000;
-        assertThat(ask(Priority.AUTHORIZATION)).isNull();
+        assertThat(ask(Work.CHECKOUT)).isNull();
         open(3000, Priority.CAPTURE, State.OVERDUE);
-        assertThat(ask(Priority.AUTHORIZATION)).contains("isn't answering");
+        assertThat(ask(Work.CHECKOUT)).contains("isn't answering");
     }
 }

@@ -7,19 +7,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.SteppedLoop;
-import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.admission.Lease;
 import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.admission.Work;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -29,6 +30,8 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.SpoiledKeys;
 
 class GatewaySchedulerTest {
+    private static final Lease UNDECLARED = Lease.declared(0, 0, 0, 1);
+
     private final class TestLeader implements Leader, Gate {
         @Override
         public Gate gate() {
@@ -106,8 +109,10 @@ class GatewaySchedulerTest {
     }
 
     private final SteppedLoop loop = new SteppedLoop();
-    private final List<GatewayCapacity> capacities = List.of(new GatewayCapacity(0), new GatewayCapacity(0));
-    private final GatewayCapacity capacity = capacities.getFirst();
+    private final List<GatewayCapacity> capacities = Stream.generate(
+                    () -> new GatewayCapacity(() -> UNDECLARED, () -> {}, 0))
+            .limit(2)
+            .toList();
     private boolean hasLease = true;
     private int looksAtLease;
 
@@ -121,7 +126,7 @@ class GatewaySchedulerTest {
     }
 
     private @Nullable String whyFullAt(int place) {
-        return capacities.get(place).admit(Priority.AUTHORIZATION, 2, 900_000, loop.nowMs);
+        return capacities.get(place).admit(Work.CHECKOUT, 2, 900_000, loop.nowMs);
     }
 
     /** A thousand, on a reactor that has settled nothing yet. */
@@ -179,7 +184,7 @@ class GatewaySchedulerTest {
         for (loop.nowMs = 0; loop.nowMs < 8000; loop.nowMs += 100) {
             loop.runTimers();
         }
-        assertThat(whyFullAt(0)).contains(status == 0 ? "isn't answering" : "rate limit");
+        assertThat(whyFullAt(0)).contains("isn't answering");
         assertThat(whyFullAt(1)).isNull();
         assertThat(capacities.get(1).mustQueue(Priority.AUTHORIZATION)).isFalse();
     }
@@ -207,28 +212,6 @@ class GatewaySchedulerTest {
             loop.runTimers();
         }
         assertThat(whyFullAt(1)).isNull();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, 1", "true, 4"})
-    void aServiceThatSeemsDownIsTriedMoreOftenIfItIsKnownToBeSlow(boolean isSlow, int callsAProbe) {
-        List<Long> triedMs = new ArrayList<>();
-        HttpGateway.Endpoint refusing = (request, timeoutMs, then) -> {
-            triedMs.add(loop.nowMs);
-            answering(429).send(request, timeoutMs, then);
-        };
-        if (isSlow) {
-            CallCounts counts = new CallCounts();
-            counts.tookAmongRefusals(Priority.REFUND, 10);
-            capacity.report(counts, 0);
-        }
-        startCalls(List.of(refusing), OperationRef.Kind.REFUND, 100);
-        for (loop.nowMs = 0; loop.nowMs < 20_000; loop.nowMs += 100) {
-            loop.runTimers();
-        }
-
-        // Each turn of this loop runs every timer, and so one probe.
-        assertThat(triedMs).filteredOn(ms -> ms >= 10_000).hasSize(100 * callsAProbe);
     }
 
     @Test

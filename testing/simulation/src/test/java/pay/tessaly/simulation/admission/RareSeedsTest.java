@@ -9,39 +9,39 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.suite.Suite;
 import pay.tessaly.simulation.suite.Suites;
 
-/** Open bugs that only a few seeds of a suite show. */
+/** Bugs that only a few seeds of a suite have shown. */
 class RareSeedsTest {
     /** A seed may play another run once the code changes. If it then passes, this many of the next are tried. */
     private static final int SPARE_SEEDS = 600;
 
     @Test
-    @ExpectedToFail(value = "polls-after-a-limit-keep-checkouts-out", withExceptions = AssertionError.class)
     void pollsOfPendingPayoutsKeepNoCheckoutOut() {
-        expectToPass("pending-payouts", 2071, "of the checkouts were accepted");
+        expectToPass("pending-payouts", 2071);
     }
 
     @Test
-    @ExpectedToFail(value = "trials-flood-a-full-gateway", withExceptions = AssertionError.class)
     void aBurstOfCapturesKeepsNoCheckoutOut() {
-        expectToPass("capture-burst", 2056, "of the checkouts were accepted");
+        expectToPass("capture-burst", 2056);
     }
 
     @Test
-    @ExpectedToFail(value = "strays-bring-the-limit-back", withExceptions = AssertionError.class)
     void anOverloadThatHasEndedDoesNotMakeStraysPassForOne() {
-        expectToPass("stray-refusals", 2143, "of the checkouts were accepted");
+        expectToPass("stray-refusals", 2143);
     }
 
     @Test
-    @ExpectedToFail(value = "run-floods-small-gateway", withExceptions = AssertionError.class)
     void aRunDoesNotFloodASmallGateway() {
-        expectToPass("payout-run", 2024, "the gateway refused");
+        expectToPass("payout-run", 2024);
     }
 
     @Test
     @ExpectedToFail(value = "slowest-answers-miss-the-minute", withExceptions = AssertionError.class)
     void everyCheckoutEndsInTimeAtAGatewayThatStaysSlow() {
         expectToPass("slow-gateway", 2015, "not completed");
+    }
+
+    private static void expectToPass(String name, long seed) {
+        assertThat(failure(Suites.named(name), seed, "")).isEmpty();
     }
 
     private static void expectToPass(String name, long seed, String symptom) {

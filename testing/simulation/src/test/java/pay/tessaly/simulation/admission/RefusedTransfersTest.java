@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 
@@ -37,7 +36,6 @@ class RefusedTransfersTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "slow-refunds-lose-their-turns", withExceptions = AssertionError.class)
     void noRefundLosesEveryTurnAtAVerySlowService() {
         shop.sell(100, 8000);
         takeOneRefundEvery(2000);
@@ -48,7 +46,6 @@ class RefusedTransfersTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "strays-slow-a-run-for-a-minute", withExceptions = AssertionError.class)
     void straysThatBroughtALimitDoNotSlowARunForAMinute() {
         shop.creditSellers(3000);
         front.refuseAtRandom(0.2);

@@ -1,0 +1,114 @@
+package pay.tessaly.engine.admission;
+
+import static pay.tessaly.engine.admission.CallCounts.Count.WANTED_PER_MINUTE;
+
+import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * A gateway's budget as its owner tells it. All nodes get the same one, and each works its share out from what it had asked for.
+ * Rates are requests a second for the whole cluster, and infinite for no limit.
+ *
+ * @param lanes by priority
+ * @param nodes how many share it
+ * @param total the sum of their last reports
+ */
+public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total) implements Encodable {
+    /** Voids, refunds, payouts and polls get this share however many checkouts there are. Polls get no more than it. */
+    private static final double MINOR_SHARE = 0.25;
+
+    /** This much is always divided evenly, so that no node has to wait for the owner. */
+    private static final double EVEN_SHARE = 0.02;
+
+    /**
+     * @param perS the rate at which requests may leave
+     * @param capacityPerS the rate that work is admitted by
+     */
+    record Limit(double perS, double capacityPerS) {
+        static Limit declared(int perS) {
+            double most = perS > 0 ? perS : Double.POSITIVE_INFINITY;
+            return new Limit(most, most);
+        }
+
+        Limit atMost(Limit other) {
+            return new Limit(Math.min(perS, other.perS), Math.min(capacityPerS, other.capacityPerS));
+        }
+
+        boolean isOn() {
+            return Double.isFinite(perS);
+        }
+
+        void write(Encoder out) {
+            out.fixed64(Double.doubleToLongBits(perS)).fixed64(Double.doubleToLongBits(capacityPerS));
+        }
+
+        static Limit read(Decoder in) {
+            return new Limit(Double.longBitsToDouble(in.fixed64()), Double.longBitsToDouble(in.fixed64()));
+        }
+    }
+
+    /** What holds without an owner: the declared rates, in equal shares. A rate of 0 declares none. */
+    public static Lease declared(int perS, int refundsPerS, int payoutsPerS, int nodes) {
+        List<Limit> lanes = Priority.ALL.stream()
+                .map(lane -> Limit.declared(
+                        lane == Priority.REFUND ? refundsPerS : lane == Priority.PAYOUT ? payoutsPerS : 0))
+                .toList();
+        return new Lease(Limit.declared(perS), lanes, Math.max(1, nodes), new CallCounts());
+    }
+
+    Limit of(Priority lane) {
+        return lanes.get(lane.ordinal());
+    }
+
+    boolean limitsAny() {
+        return whole.isOn() || lanes.stream().anyMatch(Limit::isOn);
+    }
+
+    double perS(Priority lane) {
+        return Math.min(of(lane).perS, lane.isPoll() ? MINOR_SHARE * whole.perS : Double.POSITIVE_INFINITY);
+    }
+
+    /** @param own the node's part of {@link #total} */
+    double shareOf(Priority lane, CallCounts own) {
+        return granted(lane, own) + (perS(lane) - granted(lane, total)) / nodes;
+    }
+
+    /** Its share of the whole rate. */
+    double shareOf(CallCounts own) {
+        double perS = (1 - EVEN_SHARE) * whole.perS;
+        double major = granted(Priority.MAJOR, total);
+        double minor = granted(Priority.MINOR, total);
+        double forMinor = Math.min(minor, Math.max(MINOR_SHARE * perS, perS - major));
+        double forMajor = Math.min(major, perS - forMinor);
+        return forMajor * part(granted(Priority.MAJOR, own), major)
+                + forMinor * part(granted(Priority.MINOR, own), minor)
+                + (whole.perS - forMajor - forMinor) / nodes;
+    }
+
+    private double granted(List<Priority> some, CallCounts to) {
+        return some.stream().mapToDouble(lane -> granted(lane, to)).sum();
+    }
+
+    /** What the lane's own rate allows of what was wanted. */
+    private double granted(Priority lane, CallCounts to) {
+        double wanted = (double) total.get(WANTED_PER_MINUTE, lane);
+        return Math.min(wanted / 60, (1 - EVEN_SHARE) * perS(lane))
+                * part((double) to.get(WANTED_PER_MINUTE, lane), wanted);
+    }
+
+    static double part(double own, double all) {
+        return own <= 0 ? 0 : own / Math.max(own, all);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        whole.write(out);
+        total.write(out.list(lanes, Limit::write).number(nodes));
+    }
+
+    static Lease read(Decoder in) {
+        return new Lease(Limit.read(in), in.list(Limit::read), in.count(), CallCounts.read(in));
+    }
+}

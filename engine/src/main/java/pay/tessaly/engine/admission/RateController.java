@@ -1,0 +1,169 @@
+package pay.tessaly.engine.admission;
+
+/**
+ * Learns how many requests a second a gateway, or one of its services, takes from the whole cluster.
+ *
+ * <p>When too many are refused, it cuts the rate to just under what was taken, and then lets it grow ever faster. Since it governs all senders,
+ * each cut is also a test. Refusals that go on under a rate that the gateway has just taken are strays, which no rate cures. So the limit
+ * is lifted, and for a while that share of refusals doesn't count.
+ */
+final class RateController {
+    /** A gateway that refuses everything is still asked this often. */
+    static final double MIN_PER_S = 8;
+
+    /** No limit starts below this share of refusals. Overload always gets there, since what is refused comes back. */
+    private static final double OVERLOAD_SHARE = 0.12;
+
+    /** The share of refusals, beyond the strays, that brings a cut. */
+    private static final double FULL_SHARE = 0.04;
+
+    private static final double CUT = 0.9;
+    private static final int SAMPLE_REQUESTS = 20;
+    private static final long SAMPLE_MS = 400;
+
+    /** Refusals that haven't come to too many in this time are forgotten. */
+    private static final long LONGEST_SAMPLE_MS = 3000;
+
+    /** In this time after a cut the rate grows e-fold, and in twice the time 55-fold. */
+    private static final double GROWTH_MS = 11_000;
+
+    static final long LIFT_MS = 36_000;
+    static final long STRAYS_FOR_MS = 60_000;
+
+    /** After an outage the rate doubles in each round, up to this. */
+    private static final double MAX_PER_S = 1e6;
+
+    private final double leastAmongStraysPerS;
+    private double perS;
+    private double capacityPerS;
+    private double lastTakenPerS;
+    private double lastShare;
+    private boolean isDown;
+    private int vainCuts;
+    private long sinceCutMs;
+
+    /** The requests since refusals last proved to be strays, and the refusals among them. Both are 0 once that is to be tested again. */
+    private double amongStrays;
+
+    private double strays;
+    private long sinceStraysMs = 2 * STRAYS_FOR_MS;
+
+    // The sample starts in the round after a refusal, when the gateway's allowance for bursts is spent.
+    private boolean isSampling;
+    private long sampleMs;
+    private double allowed;
+    private double taken;
+    private double judged;
+    private double refused;
+    private double excused;
+
+    /** It goes on from an earlier owner's figures, which may be infinite. */
+    RateController(double perS, double capacityPerS, double leastAmongStraysPerS) {
+        this.leastAmongStraysPerS = leastAmongStraysPerS;
+        this.perS = perS;
+        this.capacityPerS = capacityPerS;
+    }
+
+    /** The rate at which requests may leave. Infinite for no limit. */
+    double perS() {
+        return perS;
+    }
+
+    /** What the gateway has shown that it takes, if there is a limit. */
+    double capacityPerS() {
+        return capacityPerS;
+    }
+
+    /**
+     * The requests of one round.
+     *
+     * @param taken of all that the rate covers
+     * @param judged those whose refusals speak of this rate
+     * @param excusedShare the share of refusals that has another cause
+     * @param lagMs how long after a cut refusals may still be of requests from before it
+     */
+    record Round(long ms, long taken, long judged, long refused, double excusedShare, long lagMs) {}
+
+    void observe(Round round) {
+        boolean showsCut = sinceCutMs > round.lagMs;
+        grow(round);
+        sinceStraysMs += round.ms;
+        if (sinceStraysMs >= STRAYS_FOR_MS) {
+            amongStrays = strays = 0;
+        }
+        if (isSampling && showsCut) {
+            sample(round);
+        } else {
+            isSampling = round.refused > 0 || perS <= lastTakenPerS;
+            allowed = taken = judged = refused = excused = sampleMs = 0;
+        }
+    }
+
+    private void sample(Round round) {
+        double strayShare = Lease.part(strays, amongStrays + 1);
+        sampleMs += round.ms;
+        allowed += perS * (1 - strayShare) * round.ms / 1000;
+        taken += round.taken;
+        judged += round.judged;
+        refused += round.refused;
+        excused += round.judged * Math.max(strayShare, round.excusedShare);
+        if (sampleMs < SAMPLE_MS || taken + refused < SAMPLE_REQUESTS) {
+            return;
+        }
+        boolean isTest = 1000 * allowed / sampleMs <= Math.max(lastTakenPerS, MIN_PER_S / CUT);
+        boolean takesNothing = taken <= FULL_SHARE * refused;
+        // Chance moves both this sample and the one that showed the share of strays.
+        double deviation = Math.sqrt(2 + excused * (1 + Lease.part(judged, amongStrays)));
+        double tolerated =
+                excused + (isTest ? FULL_SHARE / 4 * judged + 1.5 * deviation : FULL_SHARE * judged + 3 * deviation);
+        double harmless = Double.isFinite(perS) ? 0 : OVERLOAD_SHARE * judged + 3 * deviation;
+        if (round.refused > 0 && (refused > Math.max(tolerated, harmless) || takesNothing)) {
+            isDown = takesNothing;
+            cut(isTest && !takesNothing && refused / judged > lastShare / 3, strayShare);
+        } else if (sampleMs >= LONGEST_SAMPLE_MS) {
+            isSampling = false;
+            // Under a limit some refusals are for the rate, so only a lower share is believed.
+            if (Double.isInfinite(perS) || refused < excused) {
+                amongStrays += judged;
+                strays += refused;
+            }
+        }
+    }
+
+    private void grow(Round round) {
+        sinceCutMs += round.ms;
+        if (sinceCutMs >= LIFT_MS || (isDown && perS > MAX_PER_S)) {
+            lift();
+        } else if (isDown) {
+            perS *= round.refused == 0 && round.judged > 0 ? 2 : 1;
+            capacityPerS = perS;
+        } else if (Double.isFinite(perS)) {
+            capacityPerS += Math.max(0, round.taken - capacityPerS * round.ms / 1000) * 1000 / GROWTH_MS;
+            boolean isInUse = 2.0 * (round.taken + round.refused) >= perS * round.ms / 1000;
+            perS *= isInUse ? StrictMath.exp(2.0 * sinceCutMs * round.ms / (GROWTH_MS * GROWTH_MS)) : 1;
+        }
+    }
+
+    private void cut(boolean wasVain, double strayShare) {
+        lastTakenPerS = Math.max(0, 1000 * taken / sampleMs);
+        lastShare = refused / judged;
+        vainCuts = wasVain ? vainCuts + 1 : 0;
+        capacityPerS = wasVain ? capacityPerS : Math.max(MIN_PER_S, lastTakenPerS);
+        perS = Math.max(
+                strayShare > 0 && !isDown ? leastAmongStraysPerS : MIN_PER_S, CUT * lastTakenPerS / (1 - strayShare));
+        isSampling = false;
+        sinceCutMs = 0;
+        // One vain cut may be a capacity that has fallen, unless there were strays just before.
+        if (vainCuts > (strayShare == 0 && sinceStraysMs < 2 * STRAYS_FOR_MS ? 0 : 1)) {
+            amongStrays = judged;
+            strays = refused;
+            sinceStraysMs = 0;
+            lift();
+        }
+    }
+
+    private void lift() {
+        perS = capacityPerS = Double.POSITIVE_INFINITY;
+        isDown = false;
+    }
+}

@@ -1,0 +1,76 @@
+package pay.tessaly.engine.admission;
+
+import static pay.tessaly.engine.admission.CallCounts.Count.REFUSAL_MS;
+import static pay.tessaly.engine.admission.CallCounts.Count.REFUSED;
+import static pay.tessaly.engine.admission.CallCounts.Count.REFUSED_AT_ONCE;
+import static pay.tessaly.engine.admission.CallCounts.Count.SENT;
+import static pay.tessaly.engine.admission.CallCounts.Count.SETTLED;
+
+import java.util.List;
+import pay.tessaly.engine.admission.Lease.Limit;
+
+/**
+ * Turns the sum of the nodes' reports into the next lease. Only the refusals of authorizations and captures limit the whole gateway.
+ * Each other lane has a limit of its own, so a service in trouble takes nothing from the rest.
+ */
+final class Ratekeeper {
+    /** A lane that a cut hasn't cured gets no less. It may be a slow service that allows no bursts, and would lose turns. */
+    private static final double SMALL_LANE_PER_S = 50;
+
+    /** A lane is slow from when it refuses far more new calls than it settles, until it has refused few for this long. */
+    private static final long SLOW_FOR_MS = 30_000;
+
+    private static final class Lane {
+        final RateController rate;
+        final DecayingRate refusedAtOnce = new DecayingRate(2000);
+        final DecayingRate settled = new DecayingRate(2000);
+        final DecayingRate paceWhileSlow = new DecayingRate(5000);
+        long slowForMs;
+
+        Lane(Limit last) {
+            rate = new RateController(last.perS(), last.perS(), SMALL_LANE_PER_S);
+        }
+
+        double capacityPerS(long nowRefusedAtOnce, long nowSettled, long elapsedMs) {
+            List.of(refusedAtOnce, settled, paceWhileSlow).forEach(each -> each.pass(elapsedMs));
+            boolean isSlow = refusedAtOnce.count() > (slowForMs > 0 ? settled.count() / 2 : 2 * settled.count() + 3);
+            slowForMs = isSlow && nowSettled > 0 ? SLOW_FOR_MS : slowForMs - elapsedMs;
+            refusedAtOnce.add((double) nowRefusedAtOnce);
+            settled.add((double) nowSettled);
+            paceWhileSlow.add(slowForMs > 0 ? (double) nowSettled : -paceWhileSlow.count());
+            return slowForMs > 0 ? paceWhileSlow.perS() : Math.max(SMALL_LANE_PER_S, rate.capacityPerS());
+        }
+    }
+
+    private final RateController whole;
+    private final List<Lane> lanes;
+
+    Ratekeeper(Lease last) {
+        whole = new RateController(last.whole().perS(), last.whole().capacityPerS(), RateController.MIN_PER_S);
+        lanes = last.lanes().stream().map(Lane::new).toList();
+    }
+
+    Lease next(CallCounts total, int nodes, long elapsedMs, Lease declared) {
+        long refused = total.sum(REFUSED, Priority.ALL);
+        long lagMs = total.sum(REFUSAL_MS, Priority.ALL) / Math.max(1, refused);
+        long sales = total.sum(SENT, Priority.SALES);
+        long refusedSales = total.sum(REFUSED, Priority.SALES);
+        long taken = total.sum(SENT, Priority.ALL) - refused;
+        whole.observe(new RateController.Round(elapsedMs, taken, sales, refusedSales, 0, lagMs));
+        double salesShare = Lease.part((double) refusedSales, (double) sales);
+        Limit[] limits = new Limit[lanes.size()];
+        for (Priority each : Priority.ALL) {
+            Lane lane = lanes.get(each.ordinal());
+            if (!Priority.SALES.contains(each)) {
+                long sent = total.get(SENT, each);
+                long own = total.get(REFUSED, each);
+                lane.rate.observe(new RateController.Round(elapsedMs, sent - own, sent, own, salesShare, lagMs));
+            }
+            double capacityPerS =
+                    lane.capacityPerS(total.get(REFUSED_AT_ONCE, each), total.get(SETTLED, each), elapsedMs);
+            limits[each.ordinal()] = new Limit(lane.rate.perS(), capacityPerS).atMost(declared.of(each));
+        }
+        return new Lease(
+                new Limit(whole.perS(), whole.capacityPerS()).atMost(declared.whole()), List.of(limits), nodes, total);
+    }
+}

@@ -1,0 +1,148 @@
+package pay.tessaly.engine.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.engine.admission.CallCounts.Count;
+
+/**
+ * A cluster with more to send than the gateway takes, at sizes that the simulation can't reach. As in the product, a
+ * refused call comes back, here a second later on average, and under a limit it takes on only what it can send.
+ */
+class RatekeeperTest {
+    private static final int STEP_MS = 20;
+
+    private static final int ROUND_MS = 200;
+    private static final Lease UNDECLARED = Lease.declared(0, 0, 0, 1);
+
+    private record Result(double acceptedPerS, double refusedShare) {}
+
+    private final Random random = new Random(1);
+    private Ratekeeper keeper = new Ratekeeper(UNDECLARED);
+    private Lease lease = UNDECLARED;
+    private Lease nextLease = UNDECLARED;
+    private double retries;
+    private double tokens;
+    private boolean refusedComeBack = true;
+
+    private void start() {
+        keeper = new Ratekeeper(UNDECLARED);
+        lease = UNDECLARED;
+        nextLease = UNDECLARED;
+        retries = 0;
+    }
+
+    private Result run(double demandPerS, double capacityPerS, double strayShare, int seconds) {
+        CallCounts all = new CallCounts();
+        for (int round = 0; round < seconds * 1000 / ROUND_MS; round++) {
+            CallCounts counts = new CallCounts();
+            for (int step = 0; step < ROUND_MS / STEP_MS; step++) {
+                tokens = Math.min(capacityPerS, tokens + capacityPerS * STEP_MS / 1000);
+                double perS = Math.min(demandPerS + retries, lease.whole().perS());
+                int calls = round(perS * STEP_MS / 1000);
+                int accepted = (int) Math.min(tokens, calls - strays(calls, strayShare));
+                tokens -= accepted;
+                retries += (refusedComeBack ? calls - accepted : 0) - Math.min(retries, perS) * STEP_MS / 1000;
+                counts.add(Count.SENT, Priority.CAPTURE, calls);
+                counts.add(Count.REFUSED, Priority.CAPTURE, calls - accepted);
+            }
+            lease = nextLease;
+            nextLease = keeper.next(counts, 1, ROUND_MS, UNDECLARED);
+            all.add(counts);
+        }
+        long sent = all.get(Count.SENT, Priority.CAPTURE);
+        long refused = all.get(Count.REFUSED, Priority.CAPTURE);
+        return new Result((double) (sent - refused) / seconds, (double) refused / sent);
+    }
+
+    private int strays(int calls, double share) {
+        return calls > 100
+                ? round(calls * share)
+                : (int) random.doubles(calls).filter(draw -> draw < share).count();
+    }
+
+    private int round(double value) {
+        return (int) (value + random.nextDouble());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "3000, true", "160000, true", "3000, false", "160000, false"})
+    void theRateFollowsTheCapacityDownAndUp(int capacity, boolean withRetries) {
+        refusedComeBack = withRetries;
+        for (double part : new double[] {1, 0.4, 2, 1}) {
+            run(4 * capacity, part * capacity, 0, 20);
+            Result settled = run(4 * capacity, part * capacity, 0, 120);
+            assertThat(settled.acceptedPerS()).isGreaterThan(0.9 * part * capacity);
+            assertThat(settled.refusedShare()).isLessThan(part * capacity < 60 ? 0.1 : 0.05);
+        }
+    }
+
+    /** A limit that is lifted in error lasts, so this is the mean of many starts. */
+    @ParameterizedTest
+    @CsvSource({"100, true, 0.1", "100, false, 0.1", "50, true, 0.1", "20, true, 0.15"})
+    void aSmallGatewaysLimitIsSeldomTakenForStrays(int capacity, boolean withRetries, double mostRefused) {
+        refusedComeBack = withRetries;
+        double refused = 0;
+        for (int i = 0; i < 30; i++) {
+            start();
+            refused += run(3 * capacity, capacity, 0, 200).refusedShare() / 30;
+        }
+        assertThat(refused).isLessThan(mostRefused);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0.1", "100, 0.3", "160000, 0.1", "160000, 0.3"})
+    void aLimitIsFoundAmongStrays(int capacity, double share) {
+        Result result = run(3 * capacity, capacity, share, 600);
+        assertThat(result.acceptedPerS()).isGreaterThan(0.9 * capacity);
+        assertThat(result.refusedShare()).isLessThan(share + 0.15);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 0.05", "100, 0.3", "160000, 0.05", "160000, 0.15", "160000, 0.5"})
+    void straysKeepNoLimitThoughTheyFollowOverloadOrAnOutage(int demand, double share) {
+        for (double capacity : new double[] {1e9, 0.4 * demand, 0}) {
+            start();
+            run(demand, capacity, 0, 30);
+            run(demand, 1e9, share, 60);
+            assertThat(run(demand, 1e9, share, 60).acceptedPerS()).isGreaterThan(0.95 * demand);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.5})
+    void straysThatFollowOverloadSeldomBringTheLimitBack(double share) {
+        assertThat(startsHeldBack(100, share)).isLessThan(10);
+    }
+
+    @Test
+    void norDoTheyAtAShopWithFewCalls() {
+        assertThat(startsHeldBack(40, 0.3)).isLessThan(10);
+    }
+
+    /** Of 300, those in which under 95% gets through in the second minute among strays. */
+    private int startsHeldBack(int demand, double share) {
+        int heldBack = 0;
+        for (int i = 0; i < 300; i++) {
+            start();
+            run(demand, 0.4 * demand, 0, 30);
+            run(demand, 1e9, share, 60);
+            heldBack += run(demand, 1e9, share, 60).acceptedPerS() > 0.95 * demand ? 0 : 1;
+        }
+        return heldBack;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 160_000})
+    void anOutageIsOnlyProbedAndIsSoonForgotten(int demand) {
+        run(demand, 1e9, 0, 5);
+        run(demand, 0, 0, 20);
+        assertThat(lease.whole().perS()).isLessThan(9);
+        run(demand, 1e9, 0, 10);
+        assertThat(lease.limitsAny()).isFalse();
+    }
+}
