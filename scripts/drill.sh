@@ -14,6 +14,7 @@ Drills:
   two-lost      two of 5 nodes with five replicas are killed and their disks deleted, and two new nodes take their place
   take-over     all 3 nodes are killed and their disks deleted, and the cluster is restored from its archive
   trailing      all 3 nodes are killed, and what a restore of their trailing archive would lose is noted. They then start again
+  tiering       3 nodes evict 90% of a sale's checkouts. One is rebuilt, a second sale runs, and old orders are read and refunded
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
   region        6 nodes keep five replicas in 3 zones, and the zone that leads is dead for 90 s
@@ -24,7 +25,7 @@ Drills:
   rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped.
                 The first three share one copy by hard links. LARGE_ORDERS=1 fills it with orders of 3.7 KB, which is much quicker
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
-  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, OUTAGE_S, BUCKET (for the archive), INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
+  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, OUTAGE_S, BUCKET (for the archive), WORKLOAD, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
 drill=${1//-/_} RATE=$2
 : "${NODES:=3}" "${ZONES:=3}" "${CORES:=1}" "${FIRST_CPU:=0}" "${NODE_CPUS:=24}" "${TOOL_CPUS:=24-31}" "${PORT:=7000}"
@@ -410,6 +411,53 @@ drill_take_over() {
   # Nothing is accepted during the outage, so only the audit counts. Orders that were never answered may leave holds.
   report || jq -e '.partial_because == [] and (.broken_promises | del(.stray_hold)) == {}' "$folder/report.json" >/dev/null
   exit
+}
+
+drill_tiering() {
+  mkdir "$folder/archive"
+  INIT_FLAGS="${INIT_FLAGS:-} --checkout-shards 3 --archive ${BUCKET:-$folder/archive}" found_cluster 3
+  start_sale $((WARM_S + HOLD_S)) 0 1 2 3
+  old_orders place 0 14000 $((14000 * 3 / 2 / (WARM_S + HOLD_S)))
+  report || true
+  show_tiers local 0 2000
+  local whole_mb
+  whole_mb=$(checkout_mb 1 history)
+  "$tpay" archive keep-local "$((whole_mb * 1000 / 33))KB" --url "$(url 1)" >/dev/null
+  sleep 30
+  "$tpay" archive keep-local all --url "$(url 1)"
+  show_tiers evicted 4000 10000
+  local fetches
+  fetches=$(gauge 'history_fetches_total{result="succeeded"}')
+  start_sale $((WARM_S + HOLD_S)) 0 1 2 3
+  at $((WARM_S + HOLD_S))
+  echo "the second sale made $(($(gauge 'history_fetches_total{result="succeeded"}') - fetches)) fetches, after $fetches"
+  report || true
+  ! grep -h "has left this node's disk" "$folder"/n[0-9].log
+  exit
+}
+
+# show_tiers WHAT FIRST COUNT: times old orders and a rebuild, and says what the checkout shards take.
+show_tiers() {
+  stop_nodes KILL 3
+  rm -r "$folder/n3"
+  local began_s=$SECONDS
+  start_node 3
+  await "n3 is ready" is_ready 3
+  await "n3 has every shard" is_current_everywhere n3
+  echo "$1: n3 is rebuilt in $((SECONDS - began_s)) s. Its checkout shards take $(checkout_mb 3) MB, and n1's $(checkout_mb 1):" \
+    "history $(checkout_mb 1 history), outlines $(checkout_mb 1 outlines), index $(checkout_mb 1 index)"
+  await "the leaders are back" is_settled 3
+  echo "$1: $(old_orders read "$2" 2000 100)"
+  sleep 11
+  echo "$1: $(old_orders refund "$2" "$3" 200)"
+}
+
+old_orders() { taskset -c "$TOOL_CPUS" node "$scripts/old-orders.mjs" "$@" "$(urls 1 2 3)"; }
+
+# checkout_mb NODE [FILE]
+checkout_mb() {
+  cluster_json | jq -r --arg in "$folder/n$1/shards" --arg file "${2:-}" '.shards[] | select(.kind == "orchestrator") | "\($in)/\(.id)/\($file)"' |
+    { xargs du -csB 1000000 2>/dev/null || true; } | tail -n 1 | cut -f 1
 }
 
 drill_trailing() {

@@ -104,17 +104,18 @@ second() { echo $((($(now_ms) - origin_ms) / 1000)); }
 note() { printf '%s:%s; ' "$(second)" "$*" >>"$folder/events.txt"; }
 at() { while (($(second) < $1)); do sleep 0.1; done; }
 
-# start_sale SECONDS HEAL_AT_S NODE...: sale.json, at its full rate from RAMP_S on, in windows of WINDOW_S.
+# start_sale SECONDS HEAL_AT_S NODE...: WORKLOAD or sale.json, at its full rate from RAMP_S on, in windows of WINDOW_S.
 start_sale() {
   duration_s=$1
   : >"$folder/events.txt"
   rm -f "$folder/load.log" "$folder/report.json"
   jq --argjson seconds "$1" --argjson heal "$2" --argjson ramp "$RAMP_S" --argjson from "$WARM_S" \
-    --argjson window "$WINDOW_S" '.duration_s = $seconds | .pass.heal_at_s = $heal
+    --argjson window "$WINDOW_S" '.duration_s = $seconds | .pass.heal_at_s = $heal | .node_faults = []
+    | del(.client.realism | .tls, .stored_key)
     | .arrival = [{at_s: 0, rate: 0.05}, {at_s: $ramp, rate: 1}, {at_s: $seconds, rate: 1}]
     | .pass.windows = [{from_s: $from, to_s: $seconds, min_completed_x: 0}]
       + [range($from; $seconds; $window) | {from_s: ., to_s: ([. + $window, $seconds] | min), min_accepted_share: 0.99}]' \
-    "$scripts/../workloads/sale.json" >"$folder/sale.json"
+    "${WORKLOAD:-$scripts/../workloads/sale.json}" >"$folder/sale.json"
   start_load "$folder/sale.json" "${@:3}"
 }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
@@ -16,6 +17,7 @@ import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
+import pay.tessaly.money.saga.Saga;
 
 /**
  * Goes on searching for the authorization of a key that was given up, or that the gateway may have dropped between two
@@ -148,7 +150,14 @@ public final class SpareHolds {
     /** @param asked by place, the requests of this pass */
     private void visit(String id, Watch watch, boolean isLater, Map<Integer, Integer> asked) {
         long nowMs = dispatcher.loop().nowMs();
-        if (!(orchestrator.find(id) instanceof Checkout checkout)) {
+        Saga found;
+        try {
+            found = orchestrator.find(id);
+        } catch (Evicted _) {
+            // It stays due, and the next pass finds it.
+            return;
+        }
+        if (!(found instanceof Checkout checkout)) {
             watch.firstDueMs = nowMs + HoldWatch.MIN_PAUSE_MS;
             return;
         }

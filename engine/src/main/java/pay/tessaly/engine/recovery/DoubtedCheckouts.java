@@ -29,6 +29,7 @@ import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Saga;
 
 /**
  * Reads the record of each checkout that is {@link Restoration in doubt}, and commits what it shows. A record is whole once
@@ -116,12 +117,17 @@ final class DoubtedCheckouts {
             return true;
         }
         boolean isDoubted =
-                shard.ownership().owns(id) && shard.find(id) instanceof Checkout checkout && doubts(checkout);
+                shard.ownership().owns(id) && findUnfinished(id) instanceof Checkout checkout && doubts(checkout);
         if (isDoubted) {
             reading.add(id);
             unread.add(id);
         }
         return isDoubted;
+    }
+
+    /** A finished one is in no doubt, and may be evicted. */
+    private @Nullable Saga findUnfinished(String id) {
+        return shard.isOpen(id) ? shard.find(id) : null;
     }
 
     Stream<String> ids() {
@@ -195,7 +201,7 @@ final class DoubtedCheckouts {
     private void readSome() {
         while (reads < MAX_READS && !unread.isEmpty() && isRecordWhole() && pace.takeStep()) {
             String id = unread.remove();
-            if (shard.find(id) instanceof Checkout checkout && doubts(checkout)) {
+            if (findUnfinished(id) instanceof Checkout checkout && doubts(checkout)) {
                 reads++;
                 new RecordSearch(checkout, GatewayRoster.of(reactor.view().newest()), searches, this::unknownRows)
                         .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> {

@@ -1,0 +1,91 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.cluster.store.DamageCounts;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** Every suite fails on such a command, so the way out of it is tested here. */
+class UnenclosedCommandTest {
+    @Test
+    void replicasFetchAnEvictedCheckoutThatACommandDidNotBring() {
+        Timeline time = new Timeline(1, null);
+        World world = new World(time, EvictionStories.shape(time));
+        world.found();
+        List<Runnable> cancels = new ArrayList<>();
+        for (Machine machine : world.machines()) {
+            machine.kill();
+            machine.wrapStateMachines(factory -> (reactor, shard, history) -> {
+                StateMachine real = factory.create(reactor, shard, history);
+                return !shard.kind().equals(ShardKinds.CHECKOUT)
+                        ? real
+                        : new Watched(
+                                real,
+                                leader -> cancels.add(() -> reactor.loop()
+                                        .execute(() -> leader.ifLeading(() -> leader.propose(
+                                                new CheckoutCommand.Signal("old-0", CheckoutCommand.Action.CANCEL))))));
+            });
+            machine.start();
+        }
+        Enabling.atOnce(world).keepNothingLocal();
+        EvictedOrders orders = new EvictedOrders(world);
+        orders.sellNew(40);
+        orders.awaitEviction();
+
+        cancels.forEach(Runnable::run);
+
+        orders.await(
+                () -> world.machines().stream()
+                        .allMatch(machine -> machine.node().damage().repaired(DamageCounts.Part.HISTORY) > 0),
+                "each replica's repair");
+        assertThat(world.client().get("/v1/checkouts/old-0").path("status").asString())
+                .isEqualTo("completed");
+        orders.useAll();
+        new ReplicasAgree(world).inspect();
+    }
+
+    private record Watched(StateMachine real, Consumer<Leader> onLead) implements StateMachine {
+        @Override
+        public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
+            real.apply(command, timeMs, result);
+        }
+
+        @Override
+        public void write(Encoder out) {
+            real.write(out);
+        }
+
+        @Override
+        public void load(Decoder image) {
+            real.load(image);
+        }
+
+        @Override
+        public ShardHistory.@Nullable Evictable evictable() {
+            return real.evictable();
+        }
+
+        @Override
+        public LeaderRole lead(Leader leader) {
+            onLead.accept(leader);
+            return real.lead(leader);
+        }
+    }
+}
