@@ -32,7 +32,7 @@ final class BareFailures {
         this.references = references;
         for (int place = 0; place < rows.size(); place++) {
             Settlements.Row row = rows.get(place);
-            if (row.movement().type().isFailure() && references.parse(row.reference()) == null) {
+            if (row.type().isFailure() && references.parse(row.reference()) == null) {
                 places.add(place);
             }
         }

@@ -1,4 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
+import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -46,9 +47,11 @@ final class FeedReader {
     private static final long MAX_BYTES = 200 << 20;
 
     /** A page of unusually long texts is taken in several chunks, so that each fits into an answer. */
-    private static final int MAX_CHUNK_CHARS = 2_500_000;
+    private static final int MAX_CHUNK_BYTES = 2_500_000;
 
-    private static final long UNUSED_PAGE_MS = 15_000;
+    private static final int USUAL_ROW_BYTES = 140;
+
+private static final long UNUSED_PAGE_MS = 15_000;
 
     private static final int MAX_PAGES_AHEAD = 64;
 
@@ -368,19 +371,15 @@ final class FeedReader {
     private static boolean take(
             Iterator<Settlements.Row> rows, long afterSeq, long upToSeq, List<Settlements.Row> taken) {
         try {
-            int chars = 0;
+            int bytes = 0;
             for (long seq = afterSeq;
                     seq < upToSeq && rows.hasNext();
                     seq = taken.getLast().seq()) {
-                if (chars > MAX_CHUNK_CHARS) {
+                if (bytes > MAX_CHUNK_BYTES) {
                     return false;
                 }
                 Settlements.Row row = rows.next();
-                Movement movement = row.movement();
-                chars += row.reference().length()
-                        + movement.id().length()
-                        + movement.parent().length()
-                        + movement.detail().length();
+                bytes += row.size();
                 taken.add(row);
             }
             return true;
@@ -398,49 +397,50 @@ final class FeedReader {
     private static Sorted sort(List<Settlements.Row> rows, BareFailures bare, long afterSeq, Placement placement) {
         References references = new References(placement.clusterName());
         Map<Integer, Encoder> byShard = new HashMap<>();
-        Encoder scratch = new Encoder();
+        int usualBytes = USUAL_ROW_BYTES * rows.size() / placement.shards(ShardKinds.CHECKOUT).size();
+        Function<Integer, Encoder> newRows = shard -> new Encoder(placement.shard(shard).kind().equals(ShardKinds.CHECKOUT) ? usualBytes : 0);
         boolean isSplitting = placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
         Sums net = new Sums();
         long lastSeq = afterSeq;
-        String ownOperation = "";
-        boolean passesForeignTypes = placement.featureLevel().atLeast(FeatureLevel.V0_5);
+        Settlements.Row ownRow = null;
+        FeatureLevel level = placement.featureLevel();
         for (Settlements.Row read : rows) {
-            Settlements.Row row = read.isOfForeignType() && !passesForeignTypes
+            Settlements.Row row = !level.atLeast(FeatureLevel.V0_5) && read.isOfForeignType()
                     ? new Settlements.Row(read.seq(), read.movement(), read.reference())
                     : read;
-            Movement movement = row.movement();
-            if (!placement.featureLevel().atLeast(movement.type().rowSince())) {
+            Movement.Type type = row.type();
+            if (!level.atLeast(type.rowSince())) {
                 throw new MalformedException("row " + row.seq() + " can be booked once every node runs release "
-                        + movement.type().rowSince().release());
+                        + type.rowSince().release());
             }
-            OperationRef ref = movement.type().isStandalone() ? null : references.parse(row.reference());
+            References.Parsed ref = type.isStandalone() ? null : references.parse(row.referenceText());
             // FailureTotals and ResolvedRows have the others.
-            if (!movement.type().isUnknown() && !movement.type().isFailure()) {
-                net.add(movement.currency(), movement.net());
+            if (!type.isUnknown() && !type.isFailure()) {
+                row.addNetTo(net);
             }
-            String kind = ref == null ? ShardKinds.CHECKOUT : ShardKinds.of(ref);
-            String id = ref == null ? movement.id() : ref.owner();
+            String kind = ref == null ? ShardKinds.CHECKOUT : ShardKinds.of(ref.kind());
+            String id = (ref == null ? row.id() : ref.owner()).toString();
             Shard shard = placement.owner(kind, id);
-            PackedRows.pack(row, byShard.computeIfAbsent(shard.id(), _ -> new Encoder(4096)), scratch);
+            PackedRows.pack(row, byShard.computeIfAbsent(shard.id(), newRows));
             // Only their logs know which of the two has the id by now.
             Shard child = isSplitting ? placement.nextOwner(kind, id) : shard;
             if (child.id() != shard.id()) {
-                PackedRows.pack(row, byShard.computeIfAbsent(child.id(), _ -> new Encoder(4096)), scratch);
+                PackedRows.pack(row, byShard.computeIfAbsent(child.id(), newRows));
             }
             if (bare.hasCompleted(row)) {
+                String operation = row.id().toString();
                 Stream.of(
-                                placement.owner(ShardKinds.CHECKOUT, movement.id()),
-                                placement.nextOwner(ShardKinds.CHECKOUT, movement.id()))
+                                placement.owner(ShardKinds.CHECKOUT, operation),
+                                placement.nextOwner(ShardKinds.CHECKOUT, operation))
                         .map(Shard::id)
                         .distinct()
                         .filter(other -> other != shard.id() && other != child.id())
-                        .forEach(other ->
-                                PackedRows.pack(row, byShard.computeIfAbsent(other, _ -> new Encoder(4096)), scratch));
+                        .forEach(other -> PackedRows.pack(row, byShard.computeIfAbsent(other, newRows)));
             }
             lastSeq = row.seq();
-            ownOperation = ref == null || movement.type().isLateFact() ? ownOperation : movement.id();
+            ownRow = ref == null || type.isLateFact() ? ownRow : row;
         }
-        return new Sorted(lastSeq, byShard, net, ownOperation);
+        return new Sorted(lastSeq, byShard, net, ownRow == null ? "" : ownRow.id().toString());
     }
 
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */

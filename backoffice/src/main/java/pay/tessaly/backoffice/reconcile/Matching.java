@@ -186,7 +186,9 @@ final class Matching {
     }
 
     private void countRow(Decoder row) {
-        count(Settlements.Row.movementIn(row));
+        matched++;
+Movement.addNet(Settlements.Row.movementIn(row), matchedSums);
+changed = true;
     }
 
     private void count(Movement movement) {

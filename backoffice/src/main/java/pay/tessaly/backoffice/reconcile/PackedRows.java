@@ -32,12 +32,8 @@ final class PackedRows {
         this.bytes = bytes;
     }
 
-    static void pack(Settlements.Row row, Encoder out, Encoder scratch) {
-        row.write(scratch.clear());
-        out.number(row.seq())
-                .number(row.movement().fingerprint())
-                .flag(row.movement().type().isLateFact())
-                .bytes(scratch);
+    static void pack(Settlements.Row row, Encoder out) {
+row.write(out.number(row.seq()).number(row.fingerprint()).flag(row.type().isLateFact()).number(row.size()));
     }
 
     /** Leaves out the rows up to a position. */

@@ -31,7 +31,7 @@ class FeedRelayTest {
         Encoder rows = new Encoder();
         for (long seq : seqs) {
             var movement = new Movement("op" + seq, Movement.Type.CAPTURE, "USD", 1, "");
-            PackedRows.pack(new Settlements.Row(seq, movement, ""), rows, new Encoder());
+            PackedRows.pack(new Settlements.Row(seq, movement, ""), rows);
         }
         asked.remove().then.accept(new FeedBatch(feed, lastSeq, Map.of(SHARD, rows.toBytes()), endAgeMs, ""));
         nowMs += 1000;

@@ -301,7 +301,7 @@ class MatchingBacklogTest {
             int last = (int) Math.min(feed.size(), cursor.fetchedSeq + SLICE_ROWS);
             Encoder rows = new Encoder();
             Encoder scratch = new Encoder();
-            feed.subList((int) cursor.fetchedSeq, last).forEach(row -> PackedRows.pack(row, rows, scratch));
+            feed.subList((int) cursor.fetchedSeq, last).forEach(row -> PackedRows.pack(row, rows));
             long endAgeMs = last == feed.size() ? 0 : FeedSlice.NOT_AT_END;
             matching.take(cursor, new FeedSlice("feed", last, rows.toBytes(), endAgeMs, ""), nowMs, nowMs);
         }

@@ -87,7 +87,7 @@ class MatchingCostBenchmark {
 
     private static byte[] sort(byte[] page, long afterSeq) {
         Encoder rows = new Encoder();
-        Encoder scratch = new Encoder();
+        
         String text = new String(page, page.length - 300, 300, UTF_8);
         byte[] lastRow = (HEADER + text.substring(text.lastIndexOf('\n', text.length() - 2) + 1)).getBytes(UTF_8);
         HttpGateway.Endpoint gateway = (request, _, then) ->
@@ -98,11 +98,11 @@ class MatchingCostBenchmark {
                         CHECKOUTS_PER_S * LEGS,
                         read -> read.forEachRemaining(row -> {
                             if (HashRange.of(
-                                            requireNonNull(REFERENCES.parse(row.reference()))
+                                            requireNonNull(REFERENCES.parse(row.referenceText()))
                                                     .owner(),
                                             1)
                                     == 0) {
-                                PackedRows.pack(row, rows, scratch);
+                                PackedRows.pack(row, rows);
                             }
                         }),
                         _ -> {});

@@ -499,7 +499,7 @@ class MatchingTest {
                 List<Settlements.Row> feed = feeds.get(cursor.gateway);
                 if (!down[cursor.gateway]) {
                     Encoder rows = new Encoder();
-                    feed.stream().skip(cursor.fetchedSeq).forEach(row -> PackedRows.pack(row, rows, new Encoder()));
+                    feed.stream().skip(cursor.fetchedSeq).forEach(row -> PackedRows.pack(row, rows));
                     matching.take(cursor, new FeedSlice("feed", feed.size(), rows.toBytes(), 0, ""), nowMs, nowMs);
                 }
             }

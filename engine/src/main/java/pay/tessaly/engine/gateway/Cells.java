@@ -45,7 +45,7 @@ public final class Cells {
     }
 
     boolean hasSeq(long seq) {
-        return end > start && FeedRows.wholeNumber(read().text()) == seq;
+        return end > start && FeedRows.wholeNumber(read().slice()) == seq;
     }
 
     boolean isSameAs(@Nullable Cells other) {

@@ -3,9 +3,6 @@ package pay.tessaly.engine.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayInputStream;
 import java.util.AbstractList;
@@ -23,41 +20,33 @@ import pay.tessaly.base.Encoder;
  * @param columns how many the header has
  * @param records those that follow the header, for as long as they are valid CSV and their seqs count up from the one that was asked for
  * @param isWhole whether nothing follows them
+ * @param isRecordForEachLine whether it is whole, and has no quotes that could hide a line
  */
-public record FeedPage(int columns, List<Cells> records, boolean isWhole) {
+public record FeedPage(int columns, List<Cells> records, boolean isWhole, boolean isRecordForEachLine) {
     static final List<String> COLUMNS = List.of("seq", "id", "type", "reference", "parent", "currency", "amount");
 
     private static final int FIRST_TEXT = COLUMNS.indexOf("reference");
 
     /** Stands for an answer that doesn't start with the feed's header. */
-    private static final FeedPage NO_FEED = new FeedPage(0, List.of(), false);
+    private static final FeedPage NO_FEED = new FeedPage(0, List.of(), false, false);
 
-    /** Half of a character, which starts no cell. */
-    private static final char NO_QUOTE = Character.MIN_LOW_SURROGATE;
+    
 
     public static FeedPage parse(byte[] csv, long afterSeq) {
         Encoder cells = new Encoder(csv.length + Long.BYTES);
         IntArrayList ends = new IntArrayList();
-        int columns = 0;
-        boolean isWhole = true;
-        try {
-            Iterator<Cells> reader = open(csv, '"', cells);
-            String[] header = reader.hasNext() ? reader.next().texts() : new String[0];
-            if (!COLUMNS.equals(Arrays.asList(Arrays.copyOf(header, COLUMNS.size())))) {
-                return NO_FEED;
-            }
-            columns = header.length;
-            do {
-                ends.add(cells.size());
-                if (!reader.hasNext()) {
-                    break;
-                }
-                isWhole = reader.next().hasSeq(afterSeq + ends.size());
-            } while (isWhole);
-        } catch (CsvParseException _) {
-            isWhole = false;
+        CsvRecords reader = new CsvRecords(csv, true, cells);
+        Cells record = reader.next();
+        String[] header = record == null ? new String[0] : record.texts();
+        if (!COLUMNS.equals(Arrays.asList(Arrays.copyOf(header, COLUMNS.size())))) {
+            return NO_FEED;
         }
-        return columns == 0 ? NO_FEED : new FeedPage(columns, between(ends, cells.array()), isWhole);
+        do {
+            ends.add(cells.size());
+            record = reader.next();
+        } while (record != null && record.hasSeq(afterSeq + ends.size()));
+        boolean isWhole = record == null && !reader.isBroken();
+        return new FeedPage(header.length, between(ends, cells.array()), isWhole, isWhole && !reader.hasQuotes());
     }
 
     private static List<Cells> between(IntArrayList ends, byte[] cells) {
@@ -79,41 +68,27 @@ public record FeedPage(int columns, List<Cells> records, boolean isWhole) {
      * in a cell, where it becomes a space. If its quotes make no sense, they are left out.
      */
     static Cells parseOneRow(byte[] csv, long seq) {
-        Cells cells = Cells.of(joinLines(csv, '"'));
+        Cells cells = Cells.of(joinLines(csv, true));
         return cells.hasSeq(seq)
                 ? cells
-                : Cells.of(joinLines(csv, NO_QUOTE).stream()
+                : Cells.of(joinLines(csv, false).stream()
                         .map(cell -> cell.replace("\"", ""))
                         .toList());
     }
 
     /** It gives no cell if they aren't valid CSV. */
-    private static List<String> joinLines(byte[] csv, char quote) {
+    private static List<String> joinLines(byte[] csv, boolean heedsQuotes) {
         List<String> cells = new ArrayList<>();
-        try {
-            Iterator<Cells> reader = open(csv, quote, new Encoder());
-            reader.next();
-            reader.forEachRemaining(record -> {
-                String[] line = record.texts();
-                if (!cells.isEmpty()) {
-                    line[0] = cells.removeLast() + ' ' + line[0];
-                }
-                cells.addAll(Arrays.asList(line));
-            });
-            return cells;
-        } catch (CsvParseException _) {
-            return List.of();
+        CsvRecords reader = new CsvRecords(csv, heedsQuotes, new Encoder());
+        reader.next();
+        for (Cells record = reader.next(); record != null; record = reader.next()) {
+            String[] line = record.texts();
+            if (!cells.isEmpty()) {
+                line[0] = cells.removeLast() + ' ' + line[0];
+            }
+            cells.addAll(Arrays.asList(line));
         }
-    }
-
-    private static Iterator<Cells> open(byte[] csv, char quote, Encoder cells) {
-        return CsvReader.builder()
-                .detectBomHeader(true)
-                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .quoteCharacter(quote)
-                .build(new CellWriter(cells), new ByteArrayInputStream(csv), UTF_8)
-                .iterator();
+        return reader.isBroken() ? List.of() : cells;
     }
 
     /**
@@ -122,8 +97,7 @@ public record FeedPage(int columns, List<Cells> records, boolean isWhole) {
      */
     SortedSet<Long> contestedSeqs(byte[] csv, long afterSeq) {
         SortedSet<Long> contested = new TreeSet<>();
-        if (isWhole && new String(csv, ISO_8859_1).indexOf('"') < 0) {
-            // Each line is a record.
+        if (isRecordForEachLine) {
             return contested;
         }
         long lastSeq = afterSeq;

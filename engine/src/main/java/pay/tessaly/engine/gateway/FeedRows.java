@@ -1,4 +1,6 @@
 package pay.tessaly.engine.gateway;
+import pay.tessaly.money.journal.Currencies;
+import pay.tessaly.base.Text;
 
 import java.util.Locale;
 import java.util.regex.MatchResult;
@@ -11,7 +13,8 @@ import pay.tessaly.money.reconcile.Movement;
 public final class FeedRows {
     private static final long NOT_A_NUMBER = Long.MIN_VALUE;
     private static final int MAX_ID_CHARS = GatewayOperation.MAX_ID_CHARS;
-    private static final int CURRENCY_CHARS = 3;
+    private static final int SAFE_DIGITS = 18;
+private static final int CURRENCY_CHARS = 3;
     private static final int MAX_SHOWN_CHARS = 64;
     private static final int MAX_REFERENCE_CHARS = 200;
     private static final int CURRENCY = FeedPage.COLUMNS.indexOf("currency");
@@ -26,16 +29,36 @@ public final class FeedRows {
             return misfit(seq, cells.texts(), columns);
         }
         Decoder in = cells.read().skipText();
-        String id = in.text();
-        String type = in.text();
-        String reference = in.text();
-        String parent = in.text();
-        Movement movement = movement(id, type, in.text(), in.text(), parent);
-        boolean isOfForeignType = movement.type().isUnknown()
+        Text id = in.slice();
+        Text typeName = in.slice();
+        Text reference = in.slice();
+        Text parent = in.slice();
+        return row(seq, id, typeName, reference, parent, Currencies.code(in.slice()), in.slice());
+    }
+
+    private static Settlements.Row row(long seq, Text id, Text typeName, Text wholeReference, Text parent, String currency, Text amountText) {
+        Text reference = wholeReference.length() <= MAX_REFERENCE_CHARS ? wholeReference : Text.of(cut(wholeReference.toString(), MAX_REFERENCE_CHARS));
+        Movement.Type type = Movement.Type.named(typeName);
+        long amount = wholeNumber(amountText);
+        boolean needsParent = type != null && type.isLateFact() && !type.isStandalone();
+        Text takenBack = type != null && type.isFailure() ? id : parent;
+        if (type != null
+                && isMoney(currency, amount, type.isStandalone() ? Movement.MAX_AMOUNT : Split.MAX_AMOUNT)
                 && isId(id)
-                && !type.isEmpty()
-                && Movement.Type.named(type.strip().toLowerCase(Locale.ROOT)) == null;
-        return new Settlements.Row(seq, movement, cut(reference, MAX_REFERENCE_CHARS), isOfForeignType);
+                && (amount >= 0 || type == Movement.Type.BANK_TRANSFER)
+                && (!needsParent || isId(takenBack))) {
+            boolean keepsParent = needsParent || (type == Movement.Type.REFUND && isId(parent));
+            return new Settlements.Row(seq, id, type, currency.toUpperCase(Locale.ROOT), amount, keepsParent ? takenBack : Text.EMPTY, reference);
+        }
+        boolean isOfForeignType = isId(id)
+                && !typeName.isEmpty()
+                && Movement.Type.named(typeName.toString().strip().toLowerCase(Locale.ROOT)) == null;
+        String detail = "type '%s', amount '%s', currency '%s', parent '%s'"
+                .formatted(shown(typeName.toString()), shown(amountText.toString()), shown(currency), shown(parent.toString()));
+        int idChars = id.toString().length();
+        String tooLong = "id too long: %d characters, at most %d; ".formatted(idChars, MAX_ID_CHARS);
+        Movement unknown = unknown(id.toString(), currency, amountText.toString(), idChars > MAX_ID_CHARS ? tooLong + detail : detail);
+        return new Settlements.Row(seq, unknown, reference.toString(), isOfForeignType);
     }
 
     /** It books nothing. What it seems to say is kept for the operator who will judge it. */
@@ -62,28 +85,13 @@ public final class FeedRows {
 
     /** A row with an unknown type, or with a cell that can't be right, gives {@link Movement.Type#UNKNOWN}. */
     public static Movement movement(String id, String typeName, String currency, String amountText, String parent) {
-        Movement.Type type = Movement.Type.named(typeName);
-        long amount = wholeNumber(amountText);
-        boolean needsParent = type != null && type.isLateFact() && !type.isStandalone();
-        String takenBack = type != null && type.isFailure() ? id : parent;
-        if (type != null
-                && isMoney(currency, amount, type.isStandalone() ? Movement.MAX_AMOUNT : Split.MAX_AMOUNT)
-                && isId(id)
-                && (amount >= 0 || type == Movement.Type.BANK_TRANSFER)
-                && (!needsParent || isId(takenBack))) {
-            boolean keepsParent = needsParent || (type == Movement.Type.REFUND && isId(parent));
-            return new Movement(id, type, currency.toUpperCase(Locale.ROOT), amount, keepsParent ? takenBack : "");
-        }
-        String detail = "type '%s', amount '%s', currency '%s', parent '%s'"
-                .formatted(shown(typeName), shown(amountText), shown(currency), shown(parent));
-        String tooLong = "id too long: %d characters, at most %d; ".formatted(id.length(), MAX_ID_CHARS);
-        return unknown(id, currency, amountText, id.length() > MAX_ID_CHARS ? tooLong + detail : detail);
+        return row(1, Text.of(id), Text.of(typeName), Text.EMPTY, Text.of(parent), currency, Text.of(amountText)).movement();
     }
 
     /** It has the currency and the amount if both can be read. */
     private static Movement unknown(String id, String currency, String amountText, String detail) {
-        long amount = wholeNumber(amountText);
-        String kept = isId(id) ? id : shown(id);
+        long amount = wholeNumber(Text.of(amountText));
+String kept = isId(Text.of(id)) ? id : shown(id);
         return isMoney(currency, amount, Movement.MAX_AMOUNT)
                 ? new Movement(kept, Movement.Type.UNKNOWN, currency.toUpperCase(Locale.ROOT), amount, "", detail)
                 : new Movement(kept, Movement.Type.UNKNOWN, "", 0, "", detail);
@@ -93,17 +101,25 @@ public final class FeedRows {
         return isCurrency(currency) && amount >= -max && amount <= max;
     }
 
-    static long wholeNumber(String text) {
+    /** As {@link Long#parseLong} reads it, or the lowest number if that can't. */
+    static long wholeNumber(Text text) {
+        boolean isPlain = !text.isEmpty() && text.length() <= SAFE_DIGITS;
+        long number = 0;
+        for (int i = 0; isPlain && i < text.length(); i++) {
+            int digit = text.bytes()[text.from() + i] - '0';
+            isPlain = digit >= 0 && digit <= 9;
+            number = number * 10 + digit;
+        }
         try {
-            return Long.parseLong(text);
+            return isPlain ? number : Long.parseLong(text.toString());
         } catch (NumberFormatException _) {
             return NOT_A_NUMBER;
         }
     }
 
-    private static boolean isId(String text) {
-        return !text.isEmpty() && text.length() <= MAX_ID_CHARS;
-    }
+    private static boolean isId(Text text) {
+return !text.isEmpty() && (text.length() <= MAX_ID_CHARS || text.toString().length() <= MAX_ID_CHARS);
+}
 
     private static boolean isCurrency(String text) {
         boolean letters = text.length() == CURRENCY_CHARS;

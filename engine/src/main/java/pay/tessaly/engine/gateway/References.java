@@ -1,4 +1,5 @@
 package pay.tessaly.engine.gateway;
+import pay.tessaly.base.Text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -41,35 +42,52 @@ public record References(String cluster) {
 
     /** Null for a reference that this cluster didn't make. */
     public @Nullable OperationRef parse(String reference) {
-        int kindAt = cluster.length() + 1;
-        int partAt = reference.indexOf(':', kindAt + 2) + 1;
-        int attemptAt = reference.indexOf(':', partAt) + 1;
-        if (partAt == 0
-                || attemptAt == 0
-                || !reference.startsWith(cluster)
-                || reference.charAt(kindAt - 1) != ':'
-                || reference.charAt(kindAt + 1) != ':') {
+        Parsed parsed = parse(Text.of(reference));
+        return parsed == null ? null : new OperationRef(parsed.kind, parsed.owner.toString(), parsed.part.toString(), parsed.attempt);
+    }
+
+    /** An {@link OperationRef} whose ids lie in its reference. */
+    public record Parsed(OperationRef.Kind kind, Text owner, Text part, int attempt) {}
+
+    public @Nullable Parsed parse(Text reference) {
+        byte[] bytes = reference.bytes();
+        int end = reference.from() + reference.length();
+        int kindAt = reference.from() + cluster.length() + 1;
+        int partAt = afterColon(bytes, kindAt + 2, end);
+        int attemptAt = afterColon(bytes, partAt, end);
+        if (attemptAt > end || !startsWithCluster(reference) || bytes[kindAt - 1] != ':' || bytes[kindAt + 1] != ':') {
             return null;
         }
-        int kind = KINDS.indexOf(reference.charAt(kindAt));
-        String owner = reference.substring(kindAt + 2, partAt - 1);
-        String part = reference.substring(partAt, attemptAt - 1);
-        int attempt = attemptIn(reference, attemptAt);
+        int kind = KINDS.indexOf(bytes[kindAt]);
+        Text owner = new Text(bytes, kindAt + 2, partAt - kindAt - 3);
+        Text part = new Text(bytes, partAt, attemptAt - partAt - 1);
+        int sign = Party.isSignOfPlatform(bytes[partAt]) ? 1 : 0;
+        long attempt = FeedRows.wholeNumber(new Text(bytes, attemptAt, end - attemptAt));
         return kind >= 0
                         && attempt >= 0
+                        && attempt <= Integer.MAX_VALUE
                         && Ids.isValid(owner)
-                        && (part.isEmpty() || Ids.isValid(Party.isPlatform(part) ? Party.nameOf(part) : part))
-                ? new OperationRef(OperationRef.Kind.ALL.get(kind), owner, part, attempt)
+                        && (part.isEmpty() || Ids.isValid(new Text(bytes, partAt + sign, part.length() - sign)))
+                ? new Parsed(OperationRef.Kind.ALL.get(kind), owner, part, (int) attempt)
                 : null;
     }
 
-    /** The number that ends the reference, or -1. */
-    private static int attemptIn(String reference, int from) {
-        try {
-            return Integer.parseInt(reference, from, reference.length(), 10);
-        } catch (NumberFormatException _) {
-            return -1;
+    /** It is beyond the end if there is none. */
+    private static int afterColon(byte[] bytes, int from, int end) {
+        int at = from;
+        while (at < end && bytes[at] != ':') {
+            at++;
         }
+        return at + 1;
+    }
+
+    /** A cluster's name is in ASCII. */
+    private boolean startsWithCluster(Text reference) {
+        boolean agrees = true;
+        for (int i = 0; i < cluster.length(); i++) {
+            agrees &= reference.bytes()[reference.from() + i] == cluster.charAt(i);
+        }
+        return agrees;
     }
 
     /**

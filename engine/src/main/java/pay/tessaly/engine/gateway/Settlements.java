@@ -1,4 +1,10 @@
 package pay.tessaly.engine.gateway;
+import pay.tessaly.base.ByteHash;
+import pay.tessaly.money.reconcile.Sums;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Arrays;
+import pay.tessaly.base.Text;
 
 import java.util.Iterator;
 import java.util.function.Consumer;
@@ -11,17 +17,52 @@ import pay.tessaly.money.saga.GatewayNumber;
 
 /** One gateway's own record of the money that it moved, as one reactor sees it. Rows count from 1 and never change. */
 public interface Settlements {
-    /**
-     * @param isOfForeignType whether all that is wrong with it is that the protocol lacks its type. Nodes pass that on since V0_5
-     * @param gateway set by the shard that has it wait, if its reference's owner hashes to another
-     */
-    record Row(long seq, Movement movement, String reference, boolean isOfForeignType, GatewayNumber gateway)
-            implements Encodable {
+    /** It is kept in its binary form, in which it travels to its shard. So a row that matches is never made into strings. */
+final class Row implements Encodable {
         /** It is no row's seq. */
         private static final int FIELDS_FOLLOW = 0;
 
         private static final int FOREIGN_TYPE = 1;
         private static final int GATEWAY = 2;
+
+        /** Beside its ids and its reference. */
+        private static final int USUAL_OTHER_BYTES = 20;
+
+        private final long seq;
+        private final Movement.Type type;
+        private final long fingerprint;
+        private final byte[] form;
+        private final int referenceAt;
+        private final int size;
+
+        /** One that is understood. */
+        Row(long seq, Text id, Movement.Type type, String currency, long amount, Text parent, Text reference) {
+            Encoder start = new Encoder(USUAL_OTHER_BYTES + id.length() + parent.length() + reference.length());
+            Movement.write(id, type, currency, amount, parent, start.number(seq));
+            this(seq, type, Movement.fingerprint(id, type, currency, amount), start, reference);
+        }
+
+        public Row(long seq, Movement movement, String reference, boolean isOfForeignType, GatewayNumber gateway) {
+            Encoder start = new Encoder();
+            if (isOfForeignType || gateway.isRecorded() || seq == FIELDS_FOLLOW) {
+                TaggedFields.write(start.number(FIELDS_FOLLOW))
+                        .flag(FOREIGN_TYPE, isOfForeignType)
+                        .number(GATEWAY, gateway.number())
+                        .end();
+            }
+            movement.write(start.number(seq));
+            this(seq, movement.type(), movement.fingerprint(), start, Text.of(reference));
+        }
+
+        private Row(long seq, Movement.Type type, long fingerprint, Encoder start, Text reference) {
+            this.seq = seq;
+            this.type = type;
+            this.fingerprint = fingerprint;
+            referenceAt = start.size();
+            reference.write(start);
+            form = start.array();
+            size = start.size();
+        }
 
         public Row(long seq, Movement movement, String reference) {
             this(seq, movement, reference, false);
@@ -32,31 +73,59 @@ public interface Settlements {
         }
 
         public Row with(Movement other, GatewayNumber at) {
-            return new Row(seq, other, reference, isOfForeignType, at);
+            return new Row(seq, other, reference(), isOfForeignType(), at);
         }
 
+        public long seq() { return seq; }
+
+        public Movement.Type type() { return type; }
+
+        public long fingerprint() { return fingerprint; }
+
+        public Movement movement() { return Movement.read(movementIn(formFrom(0))); }
+
+        public Text id() { return movementIn(formFrom(0)).slice(); }
+
+        public void addNetTo(Sums sums) { Movement.addNet(movementIn(formFrom(0)), sums); }
+
+        public String reference() { return referenceText().toString(); }
+
+        public Text referenceText() { return formFrom(referenceAt).slice(); }
+
+        /** Whether all that is wrong with it is that the protocol lacks its type. Nodes pass that on since V0_5. */
+        public boolean isOfForeignType() { return readFields(formFrom(0)).flag(FOREIGN_TYPE); }
+
+        /** Set by the shard that has it wait, if its reference's owner hashes to another. */
+        public GatewayNumber gateway() { return GatewayNumber.of(readFields(formFrom(0)).count(GATEWAY)); }
+
+        /** Of its binary form, in bytes. */
+        public int size() { return size; }
+
+        private Decoder formFrom(int offset) { return new Decoder(form, offset, size); }
+
         @Override
-        public void write(Encoder out) {
-            if (isOfForeignType || gateway.isRecorded()) {
-                TaggedFields.write(out.number(FIELDS_FOLLOW))
-                        .flag(FOREIGN_TYPE, isOfForeignType)
-                        .number(GATEWAY, gateway.number())
-                        .end();
-            }
-            movement.write(out.number(seq));
-            out.text(reference);
-        }
+        public void write(Encoder out) { out.raw(form, 0, size); }
+
+        @Override
+        public boolean equals(@Nullable Object other) { return other instanceof Row that && Arrays.equals(form, 0, size, that.form, 0, that.size); }
+
+        @Override
+        public int hashCode() { return (int) ByteHash.of(new Text(form, 0, size), 0); }
+
+        @Override
+        public String toString() { return "Row" + List.of(seq, movement(), reference(), isOfForeignType(), gateway()); }
 
         /** What names a feed that starts with this row. It is never empty, which stands for a feed with no row. */
         public String mark() {
-            return movement.id().isEmpty() ? movement.detail() : FeedRows.shown(movement.id());
+            Movement movement = movement();
+return movement.id().isEmpty() ? movement.detail() : FeedRows.shown(movement.id());
         }
 
-        /** Reads no further than it needs. */
-        public static Movement movementIn(Decoder row) {
+        /** Moves on to the binary form of its movement. */
+        public static Decoder movementIn(Decoder row) {
             readFields(row);
             row.number();
-            return Movement.read(row);
+            return row;
         }
 
         private static TaggedFields readFields(Decoder in) {

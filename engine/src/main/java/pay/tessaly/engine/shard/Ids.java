@@ -1,4 +1,5 @@
 package pay.tessaly.engine.shard;
+import pay.tessaly.base.Text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -10,10 +11,10 @@ public final class Ids {
     private static final int MAX_ID_CHARS = 64;
 
     /** A table, since a processor can't foresee whether a random id's next character is a letter or a digit. */
-    private static final boolean[] IS_ALLOWED = new boolean[Byte.MAX_VALUE + 1];
+    private static final boolean[] IS_ALLOWED = new boolean[1 << Byte.SIZE];
 
     static {
-        for (char each = 0; each < IS_ALLOWED.length; each++) {
+        for (char each = 0; each < Byte.MAX_VALUE; each++) {
             IS_ALLOWED[each] = Character.isLetterOrDigit(each) || "_.-".indexOf(each) >= 0;
         }
     }
@@ -21,12 +22,17 @@ public final class Ids {
     private Ids() {}
 
     public static boolean isValid(String text) {
-        if (text.isEmpty() || text.length() > MAX_ID_CHARS || !Character.isLetterOrDigit(text.charAt(0))) {
+        return isValid(Text.of(text));
+    }
+
+    public static boolean isValid(Text text) {
+        byte[] bytes = text.bytes();
+        if (text.isEmpty() || text.length() > MAX_ID_CHARS || !Character.isLetterOrDigit(bytes[text.from()] & 0xFF)) {
             return false;
         }
         boolean valid = true;
-        for (byte next : text.getBytes(ISO_8859_1)) {
-            valid &= IS_ALLOWED[Math.min(next & 0xFF, Byte.MAX_VALUE)];
+        for (int at = text.from(), end = at + text.length(); at < end; at++) {
+            valid &= IS_ALLOWED[bytes[at] & 0xFF];
         }
         return valid;
     }

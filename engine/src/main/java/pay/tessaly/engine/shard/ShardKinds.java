@@ -35,7 +35,11 @@ public final class ShardKinds {
 
     /** The kind of shard whose saga makes this operation. */
     public static String of(OperationRef ref) {
-        return ref.kind() == OperationRef.Kind.PAYOUT ? LEDGER : CHECKOUT;
+        return of(ref.kind());
+}
+
+public static String of(OperationRef.Kind kind) {
+return kind == OperationRef.Kind.PAYOUT ? LEDGER : CHECKOUT;
     }
 
     /** Every working checkout and ledger shard, in the order of their ids. */

@@ -1,4 +1,7 @@
 package pay.tessaly.money.reconcile;
+import pay.tessaly.money.journal.Currencies;
+import java.util.Locale;
+import pay.tessaly.base.Text;
 
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +47,9 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         UNKNOWN_OUT;
 
         static final List<Type> ALL = List.of(values());
+
+        /** What the feed calls those that it has. */
+        private static final List<Text> NAMES = ALL.stream().takeWhile(type -> type != UNKNOWN).map(type -> Text.of(type.name().toLowerCase(Locale.ROOT))).toList();
 
         /** Whether the gateway starts such an operation by itself. */
         public boolean isLateFact() {
@@ -94,21 +100,24 @@ public record Movement(String id, Type type, String currency, long amount, Strin
 
         /** Null for an operation that moves no money, or an unknown one. */
         public static @Nullable Type named(String name) {
-            return switch (name) {
-                case "capture" -> CAPTURE;
-                case "refund" -> REFUND;
-                case "payout" -> PAYOUT;
-                case "chargeback" -> CHARGEBACK;
-                case "payout_return" -> PAYOUT_RETURN;
-                case "chargeback_reversal" -> CHARGEBACK_REVERSAL;
-                case "capture_failure" -> CAPTURE_FAILURE;
-                case "refund_failure" -> REFUND_FAILURE;
-                case "payout_failure" -> PAYOUT_FAILURE;
-                case "fee" -> FEE;
-                case "bank_transfer" -> BANK_TRANSFER;
-                default -> null;
-            };
+            return named(Text.of(name));
         }
+
+        public static @Nullable Type named(Text name) {
+            int found = NAMES.indexOf(name);
+            return found < 0 ? null : ALL.get(found);
+        }
+
+        public static Type read(Decoder in) { return in.choice(ALL); }
+
+        /** What so much of it adds to the money that the gateway holds for the platform. */
+        public long net(long amount) {return switch (this) {
+            case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, BANK_TRANSFER, REFUND_FAILURE, PAYOUT_FAILURE -> amount;
+            case REFUND, PAYOUT, CHARGEBACK, FEE, CAPTURE_FAILURE -> -amount;
+            case UNKNOWN -> 0;
+            case UNKNOWN_IN -> Math.abs(amount);
+            case UNKNOWN_OUT -> -Math.abs(amount);
+        };}
     }
 
     public Movement(String id, Type type, String currency, long amount, String parent) {
@@ -122,13 +131,7 @@ public record Movement(String id, Type type, String currency, long amount, Strin
 
     /** What it adds to the money that the gateway holds for the platform. */
     public long net() {
-        return switch (type) {
-            case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, BANK_TRANSFER, REFUND_FAILURE, PAYOUT_FAILURE -> amount;
-            case REFUND, PAYOUT, CHARGEBACK, FEE, CAPTURE_FAILURE -> -amount;
-            case UNKNOWN -> 0;
-            case UNKNOWN_IN -> Math.abs(amount);
-            case UNKNOWN_OUT -> -Math.abs(amount);
-        };
+        return type.net(amount);
     }
 
     /** The operation of which this is the failure. */
@@ -145,7 +148,23 @@ public record Movement(String id, Type type, String currency, long amount, Strin
 
     /** Equal for two records that agree. Any others collide once in 2^64. It is stored, so it can never change. */
     public long fingerprint() {
-        return mix(mix(mix(mix(0, id), currency), amount), type.ordinal());
+        return fingerprint(mix(0, id), type, currency, amount);
+    }
+
+    public static long fingerprint(Text id, Type type, String currency, long amount) {
+        byte[] bytes = id.bytes();
+        long mixed = 0;
+        int signs = 0;
+        for (int at = id.from(), end = at + id.length(); at < end; at++) {
+            mixed = mix(mixed, bytes[at]);
+            signs |= bytes[at];
+        }
+        // Only in ASCII is a byte a character.
+        return fingerprint(signs < 0 ? mix(0, id.toString()) : mix(mixed, id.length()), type, currency, amount);
+    }
+
+    private static long fingerprint(long ofId, Type type, String currency, long amount) {
+        return mix(mix(mix(ofId, currency), amount), type.ordinal());
     }
 
     private static long mix(long hash, String text) {
@@ -163,15 +182,27 @@ public record Movement(String id, Type type, String currency, long amount, Strin
 
     @Override
     public void write(Encoder out) {
-        out.text(id).choice(type).text(currency).number(amount).text(parent);
+        write(Text.of(id), type, currency, amount, Text.of(parent), out);
         if (type.isUnknown()) {
             out.text(detail);
         }
     }
 
+    /** The binary form of one that has no detail. */
+    public static void write(Text id, Type type, String currency, long amount, Text parent, Encoder out) {
+        id.write(out);
+        parent.write(out.choice(type).text(currency).number(amount));
+    }
+
+    /** Adds the net of one in its binary form, and reads no further than that needs. */
+    public static void addNet(Decoder in, Sums sums) {
+        Type type = Type.read(in.skipText());
+        sums.add(Currencies.code(in.slice()), type.net(in.number()));
+    }
+
     public static Movement read(Decoder in) {
         String id = in.text();
-        Type type = in.choice(Type.ALL);
-        return new Movement(id, type, in.text(), in.number(), in.text(), type.isUnknown() ? in.text() : "");
+        Type type = Type.read(in);
+        return new Movement(id, type, Currencies.code(in.slice()), in.number(), in.text(), type.isUnknown() ? in.text() : "");
     }
 }
