@@ -37,7 +37,8 @@ record FeedBatch(String feed, long lastSeq, Map<Integer, byte[]> byShard, long e
 
         FeedBatch build(String feed, long lastSeq, long endAgeMs, String problem) {
             Map<Integer, byte[]> byShard = new TreeMap<>();
-            rows.forEach((shard, own) -> byShard.put(shard, own.size() == own.array().length ? own.array() : own.toBytes()));
+            rows.forEach(
+                    (shard, own) -> byShard.put(shard, own.size() == own.array().length ? own.array() : own.toBytes()));
             return new FeedBatch(feed, lastSeq, byShard, endAgeMs, problem);
         }
     }

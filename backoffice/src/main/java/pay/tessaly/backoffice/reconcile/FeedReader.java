@@ -1,5 +1,4 @@
 package pay.tessaly.backoffice.reconcile;
-import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,6 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.Position;
 import pay.tessaly.money.reconcile.Sums;
-import pay.tessaly.money.saga.OperationRef;
 
 /**
  * Reads one gateway's feed for all shards. It is only a cache that reads ahead of whoever asks: each shard keeps its
@@ -51,7 +50,7 @@ final class FeedReader {
 
     private static final int USUAL_ROW_BYTES = 140;
 
-private static final long UNUSED_PAGE_MS = 15_000;
+    private static final long UNUSED_PAGE_MS = 15_000;
 
     private static final int MAX_PAGES_AHEAD = 64;
 
@@ -397,8 +396,11 @@ private static final long UNUSED_PAGE_MS = 15_000;
     private static Sorted sort(List<Settlements.Row> rows, BareFailures bare, long afterSeq, Placement placement) {
         References references = new References(placement.clusterName());
         Map<Integer, Encoder> byShard = new HashMap<>();
-        int usualBytes = USUAL_ROW_BYTES * rows.size() / placement.shards(ShardKinds.CHECKOUT).size();
-        Function<Integer, Encoder> newRows = shard -> new Encoder(placement.shard(shard).kind().equals(ShardKinds.CHECKOUT) ? usualBytes : 0);
+        int usualBytes = USUAL_ROW_BYTES
+                * rows.size()
+                / placement.shards(ShardKinds.CHECKOUT).size();
+        Function<Integer, Encoder> newRows =
+                shard -> new Encoder(placement.shard(shard).kind().equals(ShardKinds.CHECKOUT) ? usualBytes : 0);
         boolean isSplitting = placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
         Sums net = new Sums();
         long lastSeq = afterSeq;
@@ -440,7 +442,8 @@ private static final long UNUSED_PAGE_MS = 15_000;
             lastSeq = row.seq();
             ownRow = ref == null || type.isLateFact() ? ownRow : row;
         }
-        return new Sorted(lastSeq, byShard, net, ownRow == null ? "" : ownRow.id().toString());
+        return new Sorted(
+                lastSeq, byShard, net, ownRow == null ? "" : ownRow.id().toString());
     }
 
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */

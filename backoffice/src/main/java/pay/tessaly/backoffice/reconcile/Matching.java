@@ -187,8 +187,8 @@ final class Matching {
 
     private void countRow(Decoder row) {
         matched++;
-Movement.addNet(Settlements.Row.movementIn(row), matchedSums);
-changed = true;
+        Movement.addNet(Settlements.Row.movementIn(row), matchedSums);
+        changed = true;
     }
 
     private void count(Movement movement) {

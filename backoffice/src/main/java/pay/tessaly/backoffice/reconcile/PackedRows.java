@@ -33,7 +33,10 @@ final class PackedRows {
     }
 
     static void pack(Settlements.Row row, Encoder out) {
-row.write(out.number(row.seq()).number(row.fingerprint()).flag(row.type().isLateFact()).number(row.size()));
+        row.write(out.number(row.seq())
+                .number(row.fingerprint())
+                .flag(row.type().isLateFact())
+                .number(row.size()));
     }
 
     /** Leaves out the rows up to a position. */

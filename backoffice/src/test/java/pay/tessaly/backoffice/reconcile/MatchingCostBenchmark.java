@@ -87,7 +87,7 @@ class MatchingCostBenchmark {
 
     private static byte[] sort(byte[] page, long afterSeq) {
         Encoder rows = new Encoder();
-        
+
         String text = new String(page, page.length - 300, 300, UTF_8);
         byte[] lastRow = (HEADER + text.substring(text.lastIndexOf('\n', text.length() - 2) + 1)).getBytes(UTF_8);
         HttpGateway.Endpoint gateway = (request, _, then) ->

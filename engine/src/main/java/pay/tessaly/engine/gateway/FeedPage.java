@@ -1,14 +1,9 @@
 package pay.tessaly.engine.gateway;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.ByteArrayInputStream;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -29,8 +24,6 @@ public record FeedPage(int columns, List<Cells> records, boolean isWhole, boolea
 
     /** Stands for an answer that doesn't start with the feed's header. */
     private static final FeedPage NO_FEED = new FeedPage(0, List.of(), false, false);
-
-    
 
     public static FeedPage parse(byte[] csv, long afterSeq) {
         Encoder cells = new Encoder(csv.length + Long.BYTES);

@@ -1,11 +1,11 @@
 package pay.tessaly.engine.gateway;
-import pay.tessaly.money.journal.Currencies;
-import pay.tessaly.base.Text;
 
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Text;
+import pay.tessaly.money.journal.Currencies;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Movement;
 
@@ -14,7 +14,7 @@ public final class FeedRows {
     private static final long NOT_A_NUMBER = Long.MIN_VALUE;
     private static final int MAX_ID_CHARS = GatewayOperation.MAX_ID_CHARS;
     private static final int SAFE_DIGITS = 18;
-private static final int CURRENCY_CHARS = 3;
+    private static final int CURRENCY_CHARS = 3;
     private static final int MAX_SHOWN_CHARS = 64;
     private static final int MAX_REFERENCE_CHARS = 200;
     private static final int CURRENCY = FeedPage.COLUMNS.indexOf("currency");
@@ -36,8 +36,11 @@ private static final int CURRENCY_CHARS = 3;
         return row(seq, id, typeName, reference, parent, Currencies.code(in.slice()), in.slice());
     }
 
-    private static Settlements.Row row(long seq, Text id, Text typeName, Text wholeReference, Text parent, String currency, Text amountText) {
-        Text reference = wholeReference.length() <= MAX_REFERENCE_CHARS ? wholeReference : Text.of(cut(wholeReference.toString(), MAX_REFERENCE_CHARS));
+    private static Settlements.Row row(
+            long seq, Text id, Text typeName, Text wholeReference, Text parent, String currency, Text amountText) {
+        Text reference = wholeReference.length() <= MAX_REFERENCE_CHARS
+                ? wholeReference
+                : Text.of(cut(wholeReference.toString(), MAX_REFERENCE_CHARS));
         Movement.Type type = Movement.Type.named(typeName);
         long amount = wholeNumber(amountText);
         boolean needsParent = type != null && type.isLateFact() && !type.isStandalone();
@@ -48,16 +51,28 @@ private static final int CURRENCY_CHARS = 3;
                 && (amount >= 0 || type == Movement.Type.BANK_TRANSFER)
                 && (!needsParent || isId(takenBack))) {
             boolean keepsParent = needsParent || (type == Movement.Type.REFUND && isId(parent));
-            return new Settlements.Row(seq, id, type, currency.toUpperCase(Locale.ROOT), amount, keepsParent ? takenBack : Text.EMPTY, reference);
+            return new Settlements.Row(
+                    seq,
+                    id,
+                    type,
+                    currency.toUpperCase(Locale.ROOT),
+                    amount,
+                    keepsParent ? takenBack : Text.EMPTY,
+                    reference);
         }
         boolean isOfForeignType = isId(id)
                 && !typeName.isEmpty()
                 && Movement.Type.named(typeName.toString().strip().toLowerCase(Locale.ROOT)) == null;
         String detail = "type '%s', amount '%s', currency '%s', parent '%s'"
-                .formatted(shown(typeName.toString()), shown(amountText.toString()), shown(currency), shown(parent.toString()));
+                .formatted(
+                        shown(typeName.toString()),
+                        shown(amountText.toString()),
+                        shown(currency),
+                        shown(parent.toString()));
         int idChars = id.toString().length();
         String tooLong = "id too long: %d characters, at most %d; ".formatted(idChars, MAX_ID_CHARS);
-        Movement unknown = unknown(id.toString(), currency, amountText.toString(), idChars > MAX_ID_CHARS ? tooLong + detail : detail);
+        Movement unknown = unknown(
+                id.toString(), currency, amountText.toString(), idChars > MAX_ID_CHARS ? tooLong + detail : detail);
         return new Settlements.Row(seq, unknown, reference.toString(), isOfForeignType);
     }
 
@@ -85,13 +100,14 @@ private static final int CURRENCY_CHARS = 3;
 
     /** A row with an unknown type, or with a cell that can't be right, gives {@link Movement.Type#UNKNOWN}. */
     public static Movement movement(String id, String typeName, String currency, String amountText, String parent) {
-        return row(1, Text.of(id), Text.of(typeName), Text.EMPTY, Text.of(parent), currency, Text.of(amountText)).movement();
+        return row(1, Text.of(id), Text.of(typeName), Text.EMPTY, Text.of(parent), currency, Text.of(amountText))
+                .movement();
     }
 
     /** It has the currency and the amount if both can be read. */
     private static Movement unknown(String id, String currency, String amountText, String detail) {
         long amount = wholeNumber(Text.of(amountText));
-String kept = isId(Text.of(id)) ? id : shown(id);
+        String kept = isId(Text.of(id)) ? id : shown(id);
         return isMoney(currency, amount, Movement.MAX_AMOUNT)
                 ? new Movement(kept, Movement.Type.UNKNOWN, currency.toUpperCase(Locale.ROOT), amount, "", detail)
                 : new Movement(kept, Movement.Type.UNKNOWN, "", 0, "", detail);
@@ -118,8 +134,9 @@ String kept = isId(Text.of(id)) ? id : shown(id);
     }
 
     private static boolean isId(Text text) {
-return !text.isEmpty() && (text.length() <= MAX_ID_CHARS || text.toString().length() <= MAX_ID_CHARS);
-}
+        return !text.isEmpty()
+                && (text.length() <= MAX_ID_CHARS || text.toString().length() <= MAX_ID_CHARS);
+    }
 
     private static boolean isCurrency(String text) {
         boolean letters = text.length() == CURRENCY_CHARS;

@@ -1,5 +1,4 @@
 package pay.tessaly.engine.gateway;
-import pay.tessaly.base.Text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Text;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.OperationRef;
@@ -43,7 +43,9 @@ public record References(String cluster) {
     /** Null for a reference that this cluster didn't make. */
     public @Nullable OperationRef parse(String reference) {
         Parsed parsed = parse(Text.of(reference));
-        return parsed == null ? null : new OperationRef(parsed.kind, parsed.owner.toString(), parsed.part.toString(), parsed.attempt);
+        return parsed == null
+                ? null
+                : new OperationRef(parsed.kind, parsed.owner.toString(), parsed.part.toString(), parsed.attempt);
     }
 
     /** An {@link OperationRef} whose ids lie in its reference. */

@@ -1,24 +1,24 @@
 package pay.tessaly.engine.gateway;
-import pay.tessaly.base.ByteHash;
-import pay.tessaly.money.reconcile.Sums;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Arrays;
-import pay.tessaly.base.Text;
 
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.ByteHash;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.GatewayNumber;
 
 /** One gateway's own record of the money that it moved, as one reactor sees it. Rows count from 1 and never change. */
 public interface Settlements {
     /** It is kept in its binary form, in which it travels to its shard. So a row that matches is never made into strings. */
-final class Row implements Encodable {
+    final class Row implements Encodable {
         /** It is no row's seq. */
         private static final int FIELDS_FOLLOW = 0;
 
@@ -76,49 +76,81 @@ final class Row implements Encodable {
             return new Row(seq, other, reference(), isOfForeignType(), at);
         }
 
-        public long seq() { return seq; }
+        public long seq() {
+            return seq;
+        }
 
-        public Movement.Type type() { return type; }
+        public Movement.Type type() {
+            return type;
+        }
 
-        public long fingerprint() { return fingerprint; }
+        public long fingerprint() {
+            return fingerprint;
+        }
 
-        public Movement movement() { return Movement.read(movementIn(formFrom(0))); }
+        public Movement movement() {
+            return Movement.read(movementIn(formFrom(0)));
+        }
 
-        public Text id() { return movementIn(formFrom(0)).slice(); }
+        public Text id() {
+            return movementIn(formFrom(0)).slice();
+        }
 
-        public void addNetTo(Sums sums) { Movement.addNet(movementIn(formFrom(0)), sums); }
+        public void addNetTo(Sums sums) {
+            Movement.addNet(movementIn(formFrom(0)), sums);
+        }
 
-        public String reference() { return referenceText().toString(); }
+        public String reference() {
+            return referenceText().toString();
+        }
 
-        public Text referenceText() { return formFrom(referenceAt).slice(); }
+        public Text referenceText() {
+            return formFrom(referenceAt).slice();
+        }
 
         /** Whether all that is wrong with it is that the protocol lacks its type. Nodes pass that on since V0_5. */
-        public boolean isOfForeignType() { return readFields(formFrom(0)).flag(FOREIGN_TYPE); }
+        public boolean isOfForeignType() {
+            return readFields(formFrom(0)).flag(FOREIGN_TYPE);
+        }
 
         /** Set by the shard that has it wait, if its reference's owner hashes to another. */
-        public GatewayNumber gateway() { return GatewayNumber.of(readFields(formFrom(0)).count(GATEWAY)); }
+        public GatewayNumber gateway() {
+            return GatewayNumber.of(readFields(formFrom(0)).count(GATEWAY));
+        }
 
         /** Of its binary form, in bytes. */
-        public int size() { return size; }
+        public int size() {
+            return size;
+        }
 
-        private Decoder formFrom(int offset) { return new Decoder(form, offset, size); }
-
-        @Override
-        public void write(Encoder out) { out.raw(form, 0, size); }
-
-        @Override
-        public boolean equals(@Nullable Object other) { return other instanceof Row that && Arrays.equals(form, 0, size, that.form, 0, that.size); }
+        private Decoder formFrom(int offset) {
+            return new Decoder(form, offset, size);
+        }
 
         @Override
-        public int hashCode() { return (int) ByteHash.of(new Text(form, 0, size), 0); }
+        public void write(Encoder out) {
+            out.raw(form, 0, size);
+        }
 
         @Override
-        public String toString() { return "Row" + List.of(seq, movement(), reference(), isOfForeignType(), gateway()); }
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Row that && Arrays.equals(form, 0, size, that.form, 0, that.size);
+        }
+
+        @Override
+        public int hashCode() {
+            return (int) ByteHash.of(new Text(form, 0, size), 0);
+        }
+
+        @Override
+        public String toString() {
+            return "Row" + List.of(seq, movement(), reference(), isOfForeignType(), gateway());
+        }
 
         /** What names a feed that starts with this row. It is never empty, which stands for a feed with no row. */
         public String mark() {
             Movement movement = movement();
-return movement.id().isEmpty() ? movement.detail() : FeedRows.shown(movement.id());
+            return movement.id().isEmpty() ? movement.detail() : FeedRows.shown(movement.id());
         }
 
         /** Moves on to the binary form of its movement. */

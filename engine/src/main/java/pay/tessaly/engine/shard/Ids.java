@@ -1,7 +1,6 @@
 package pay.tessaly.engine.shard;
-import pay.tessaly.base.Text;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import pay.tessaly.base.Text;
 
 /** The form of the ids that callers choose. */
 public final class Ids {

@@ -36,10 +36,10 @@ public final class ShardKinds {
     /** The kind of shard whose saga makes this operation. */
     public static String of(OperationRef ref) {
         return of(ref.kind());
-}
+    }
 
-public static String of(OperationRef.Kind kind) {
-return kind == OperationRef.Kind.PAYOUT ? LEDGER : CHECKOUT;
+    public static String of(OperationRef.Kind kind) {
+        return kind == OperationRef.Kind.PAYOUT ? LEDGER : CHECKOUT;
     }
 
     /** Every working checkout and ledger shard, in the order of their ids. */

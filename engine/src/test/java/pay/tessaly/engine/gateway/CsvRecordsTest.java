@@ -18,7 +18,22 @@ import pay.tessaly.base.Encoder;
 
 class CsvRecordsTest {
     private static final int TEXTS = Integer.getInteger("texts", 10_000);
-    private static final List<String> PIECES = List.of(",", ",", "\"", "\"", "\",\"", "\n", "\r", "\r\n", "a", " ", "+-", "op_0123456789", "é", "😀", "x".repeat(130));
+    private static final List<String> PIECES = List.of(
+            ",",
+            ",",
+            "\"",
+            "\"",
+            "\",\"",
+            "\n",
+            "\r",
+            "\r\n",
+            "a",
+            " ",
+            "+-",
+            "op_0123456789",
+            "é",
+            "😀",
+            "x".repeat(130));
     private static final List<String> BROKEN = List.of();
 
     @ParameterizedTest
@@ -26,7 +41,9 @@ class CsvRecordsTest {
     void itReadsAnyTextAsTheLibraryDoes(Charset charset, boolean heedsQuotes) {
         SplittableRandom random = new SplittableRandom(1);
         for (int left = TEXTS; left > 0; left--) {
-            String text = random.ints(random.nextInt(16), 0, PIECES.size()).mapToObj(PIECES::get).collect(Collectors.joining());
+            String text = random.ints(random.nextInt(16), 0, PIECES.size())
+                    .mapToObj(PIECES::get)
+                    .collect(Collectors.joining());
             byte[] csv = (charset.equals(UTF_8) && random.nextBoolean() ? text : "\uFEFF" + text).getBytes(charset);
             if (charset.equals(UTF_8) && csv.length > 0 && random.nextInt(4) == 0) {
                 csv[random.nextInt(csv.length)] = (byte) random.nextInt();

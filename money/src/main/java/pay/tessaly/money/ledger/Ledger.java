@@ -118,7 +118,7 @@ public final class Ledger implements SagaStateMachine, Part {
         // What a source knows to be posted is past the mark only if a loss of data was accepted.
         long mark = Math.max(postedUpTo.getOrDefault(post.source(), 0L), post.posted());
         long number = post.after();
-        journal.balances().prefetch(post.entries(), Entry::seller, Entry::currency);
+        journal.balances().prefetch(post.entries());
         for (Entry entry : post.entries()) {
             number++;
             if (number == mark + 1) {

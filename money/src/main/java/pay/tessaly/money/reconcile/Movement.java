@@ -1,16 +1,16 @@
 package pay.tessaly.money.reconcile;
-import pay.tessaly.money.journal.Currencies;
-import java.util.Locale;
-import pay.tessaly.base.Text;
 
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Text;
+import pay.tessaly.money.journal.Currencies;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -49,7 +49,10 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         static final List<Type> ALL = List.of(values());
 
         /** What the feed calls those that it has. */
-        private static final List<Text> NAMES = ALL.stream().takeWhile(type -> type != UNKNOWN).map(type -> Text.of(type.name().toLowerCase(Locale.ROOT))).toList();
+        private static final List<Text> NAMES = ALL.stream()
+                .takeWhile(type -> type != UNKNOWN)
+                .map(type -> Text.of(type.name().toLowerCase(Locale.ROOT)))
+                .toList();
 
         /** Whether the gateway starts such an operation by itself. */
         public boolean isLateFact() {
@@ -108,16 +111,21 @@ public record Movement(String id, Type type, String currency, long amount, Strin
             return found < 0 ? null : ALL.get(found);
         }
 
-        public static Type read(Decoder in) { return in.choice(ALL); }
+        public static Type read(Decoder in) {
+            return in.choice(ALL);
+        }
 
         /** What so much of it adds to the money that the gateway holds for the platform. */
-        public long net(long amount) {return switch (this) {
-            case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, BANK_TRANSFER, REFUND_FAILURE, PAYOUT_FAILURE -> amount;
-            case REFUND, PAYOUT, CHARGEBACK, FEE, CAPTURE_FAILURE -> -amount;
-            case UNKNOWN -> 0;
-            case UNKNOWN_IN -> Math.abs(amount);
-            case UNKNOWN_OUT -> -Math.abs(amount);
-        };}
+        public long net(long amount) {
+            return switch (this) {
+                case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, BANK_TRANSFER, REFUND_FAILURE, PAYOUT_FAILURE ->
+                    amount;
+                case REFUND, PAYOUT, CHARGEBACK, FEE, CAPTURE_FAILURE -> -amount;
+                case UNKNOWN -> 0;
+                case UNKNOWN_IN -> Math.abs(amount);
+                case UNKNOWN_OUT -> -Math.abs(amount);
+            };
+        }
     }
 
     public Movement(String id, Type type, String currency, long amount, String parent) {
@@ -203,6 +211,7 @@ public record Movement(String id, Type type, String currency, long amount, Strin
     public static Movement read(Decoder in) {
         String id = in.text();
         Type type = Type.read(in);
-        return new Movement(id, type, Currencies.code(in.slice()), in.number(), in.text(), type.isUnknown() ? in.text() : "");
+        return new Movement(
+                id, type, Currencies.code(in.slice()), in.number(), in.text(), type.isUnknown() ? in.text() : "");
     }
 }
