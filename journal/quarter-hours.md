@@ -9,4 +9,4 @@ Sums are by kind, and the API groups kinds into figures. So a figure can be rede
 Entries from before the upgrade are read when a period has any, starting from the totals of its first UTC day. Counting them
 during the upgrade would have been one command that reads the whole history.
 
-`verify` doesn't check these sums against the entries.
+`verify` recomputes each saved sum, and the running one, from the entries.

@@ -7,4 +7,5 @@ plant first-token-everywhere gateway-failover checkout/Order 'method.gateway().e
 plant abandoned-hold-unwatched gateway-failover checkout/GatewayMoves 'steps.abandoned.with(steps.gateway.number() - 1)' steps.abandoned
 plant restored-order-stays-put restored-failover checkout/GatewayMoves 'steps.gateway = found.gateway();' ''
 plant restore-searches-one-gateway restored-failover gateway/EveryGateway 'entry.state() != GatewayEntry.State.CLOSED' 'entry.place() == 0'
+plant clearing-all-at-first two-gateways journal/GatewayFunds 'accounts.get(place)' 'accounts.get(0)'
 plant restore-forgets-abandoned-hold restored-failover checkout/GatewayMoves 'steps.abandoned.with(found.abandoned())' steps.abandoned

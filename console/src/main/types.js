@@ -83,7 +83,7 @@
  * @property {Progress} [progress]
  */
 
-/** @typedef {Checkout & {phase: string, shard: number, times_out_at?: string, operations: Operation[]}} Timeline */
+/** @typedef {Checkout & {phase: string, shard: number, times_out_at?: string, operations: Operation[], gateway?: string, abandoned_gateways: string[], key?: string, actor?: string}} Timeline */
 
 /**
  * @typedef {object} Entry
@@ -109,7 +109,7 @@
 /** @typedef {{id: string, status: string, seller?: string, reason: string, key: string, created_at: string}} Hold */
 /** @typedef {{count: number, amount: Amount}} Tally */
 /** @typedef {{id: string, status: string, currency: string, minimum: number}} Terms */
-/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, finished_at?: string, on_hold?: boolean, pending?: Tally, paid?: Tally, declined?: Tally, held?: Tally}} Run */
+/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, finished_at?: string, on_hold?: boolean, gateway_retired?: boolean, pending?: Tally, paid?: Tally, declined?: Tally, held?: Tally}} Run */
 /** @typedef {Terms & {every_s: number, next_at?: string}} Schedule */
 /** @typedef {{debits: Amount, credits: Amount}} Sides */
 /** @typedef {Sides & {currency: string, accounts: (Sides & {account: string, balance: Amount})[]}} TrialBalance */

@@ -181,6 +181,12 @@ export async function checkoutPage({ id, query }) {
         facts({
           Shopper: h("a", { href: url`#/checkouts?find=${checkout.shopper}` }, checkout.shopper),
           "Payment method": checkout.payment_method && code(checkout.payment_method),
+          Gateway: checkout.gateway && name(checkout.gateway),
+          "Failed over from": checkout.abandoned_gateways.length > 0 && [
+            checkout.abandoned_gateways.join(", "),
+            h("div.quiet", {}, "A hold there is never captured, and is voided if it shows up."),
+          ],
+          "Made by": checkout.actor ? `${checkout.actor}, with the key ${checkout.key}` : checkout.key,
           Ordered: totalOf(checkout) !== checkout.total && money(checkout.total, checkout.currency),
           Capture: checkout.per_leg ? "Leg by leg" : words(checkout.capture),
           "Reason for compensation": checkout.reason && words(checkout.reason),

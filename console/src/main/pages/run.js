@@ -21,11 +21,13 @@ const REASONS = {
 export const readPaused = async () => /** @type {{payouts: string}} */ (await get("/v1/intake")).payouts === "paused";
 
 /** Nothing, for a run that is over. @type {(run: Run, paused: boolean) => string[]} */
-export function whyWaiting({ status, finished_at, on_hold, pending, currency, accounts = 0, examined = 0 }, paused) {
+export function whyWaiting(run, paused) {
+  const { status, finished_at, on_hold, pending, currency, accounts = 0, examined = 0 } = run;
   const hasMore = status === "running" && examined < accounts;
   const reasons = [
     hasMore && paused && "Waits because new payouts are paused",
     hasMore && on_hold && "Waits because all payouts are held",
+    hasMore && run.gateway_retired && "Waits because its gateway is retired",
     pending?.count &&
       `Waits for the gateway's answer to ${plural(pending.count, "payout")}, ${money(pending.amount, currency)} in all`,
   ].filter((reason) => typeof reason === "string");

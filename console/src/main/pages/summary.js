@@ -12,7 +12,7 @@ import { perform } from "../toasts.js";
 
 const TOTALS = ["sales", "funding", "fees", "tax", "refunds", "chargebacks", "payouts"];
 const OF_ACCOUNT = ["opening", "debits", "credits", "closing"];
-const OF_GATEWAY = ["captures", "refunds", "chargebacks", "clawbacks", "payouts", "gateway_fees", "transfers", "net"];
+const OF_GATEWAY = "captures refunds chargebacks clawbacks payouts gateway_fees transfers breaks net".split(" ");
 
 /** @param {Element[]} days the fields `from` and `to` */
 export function askForPeriod(days) {

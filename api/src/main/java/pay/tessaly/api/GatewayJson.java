@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayEntry;
@@ -12,6 +13,7 @@ import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.saga.GatewayNumber;
 import tools.jackson.core.JsonGenerator;
 
@@ -82,17 +84,17 @@ public final class GatewayJson {
         }
     }
 
-    /** A break's entry leaves it to its break. A fee's names none only if it is older than any gateway that was added. */
     static void writeOf(Entry entry, GatewayRoster roster, JsonGenerator json) {
-        if (!entry.operation().isEmpty() && !entry.kind().isAboutBreak() && entry.changeOf(Account.CLEARING) != 0) {
-            GatewayNumber gateway = entry.origin().gateway();
-            writeIfKnown(
-                    GATEWAY,
-                    gateway.isRecorded() || roster.founded() > 1 ? gateway : GatewayNumber.of(1),
-                    entry.checkout().isEmpty() ? entry.seller() : entry.checkout(),
-                    roster,
-                    json);
+        Json.optional(json, GATEWAY, nameOf(entry, roster));
+    }
+
+    /** Empty unless it moves money at a gateway. An older fee or break may not say which. */
+    public static String nameOf(Entry entry, GatewayRoster roster) {
+        if (entry.changeOf(Account.CLEARING) == 0) {
+            return "";
         }
+        OptionalInt place = GatewayFunds.placeOf(entry, roster.founded());
+        return place.isEmpty() && roster.founded() > 1 ? "" : roster.nameAt(place.orElse(0));
     }
 
     /** @param owner the checkout, or a payout's seller */

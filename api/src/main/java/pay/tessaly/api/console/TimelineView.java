@@ -9,6 +9,7 @@ import pay.tessaly.api.NoteViews;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Views;
 import pay.tessaly.engine.gateway.CallProgress;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Inspection;
@@ -70,6 +71,10 @@ record TimelineView(Exchange exchange, Inspection inspection) {
                         exchange.placement()
                                 .owner(ShardKinds.CHECKOUT, checkout.key())
                                 .id());
+        GatewayRoster roster = GatewayRoster.of(exchange.placement());
+        json.writePOJOProperty(
+                "abandoned_gateways",
+                checkout.abandoned().places().mapToObj(roster::nameAt).toList());
         Challenge challenge = checkout.challenge();
         if (checkout.dueMs() != Long.MAX_VALUE) {
             json.writeStringProperty(

@@ -12,10 +12,15 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Times;
 import pay.tessaly.api.Valid;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Totals;
@@ -35,12 +40,19 @@ public final class BalanceRoutes {
         String name = exchange.target().segment(3);
         String[] parts = name.split(":");
         String id = parts.length == 3 ? parts[name.startsWith("seller:") ? 1 : 2] : "";
-        Account account = Account.ALL.stream()
-                .filter(each ->
-                        each.nameFor(id).equals(name) && (Ids.isValid(id) || !(each.isPerSeller() || each.isNamed())))
-                .findFirst()
-                .orElseThrow(() -> Problem.notFound("an account is one of "
-                        + Account.ALL.stream().map(each -> each.nameFor("{id}")).toList()));
+        GatewayEntry gateway = name.matches("gateway:[^:]+:clearing")
+                ? GatewayRoster.of(exchange.placement()).named(parts[1])
+                : null;
+        Account account = gateway != null
+                ? Account.CLEARING
+                : Account.ALL.stream()
+                        .filter(each -> each.nameFor(id).equals(name)
+                                && (Ids.isValid(id) || !(each.isPerSeller() || each.isNamed())))
+                        .findFirst()
+                        .orElseThrow(() -> Problem.notFound("an account is one of "
+                                + Account.ALL.stream()
+                                        .map(each -> each.nameFor("{id}"))
+                                        .toList() + ", or gateway:{name}:clearing for one of the gateways"));
         String currency = Valid.currency("currency", exchange.target().parameter("currency"));
         Consumer<Totals> show = totals -> exchange.json(
                 200,
@@ -49,7 +61,9 @@ public final class BalanceRoutes {
                         account,
                         json.writeStringProperty("account", name).writeStringProperty("currency", currency)));
         var row = new Query.SellerTotals(account.partyNamed(id), currency);
-        if (account.isPerSeller()) {
+        if (gateway != null && GatewayRoster.of(exchange.placement()).count() > 1) {
+            sumShardsAt(gateway.place(), exchange, currency, show);
+        } else if (account.isPerSeller()) {
             exchange.read(
                     Ledgers.of(exchange, id),
                     row,
@@ -66,6 +80,24 @@ public final class BalanceRoutes {
                     new Query.ShardTotals(),
                     byCurrency -> show.accept(byCurrency.getOrDefault(currency, Totals.ofAllAccounts())));
         }
+    }
+
+    private static void sumShardsAt(int gateway, Exchange exchange, String currency, Consumer<Totals> then) {
+        exchange.requireLevel(FeatureLevel.V0_5);
+        exchange.readAll(
+                ShardKinds.LEDGER, new Query.OfFinance(FinanceQuery.Subject.GATEWAY_CLEARING.of(currency)), answers -> {
+                    Totals sum = Totals.ofAllAccounts();
+                    for (Decoder answer : answers) {
+                        if (!answer.flag()) {
+                            throw Problem.unavailable("the ledger is still sorting its older entries by gateway");
+                        }
+                        answer.list(from -> Totals.ofAllAccounts().load(from)).stream()
+                                .skip(gateway)
+                                .limit(1)
+                                .forEach(sum::add);
+                    }
+                    then.accept(sum);
+                });
     }
 
     private static void trialBalance(Exchange exchange) {

@@ -71,17 +71,18 @@ public final class JournalExport {
                     String after = target.parameter("after");
                     GatewayRoster roster = GatewayRoster.of(exchange.placement());
                     exchange.respondInBulk(() -> csv
-                            ? asCsv(page, after == null || after.isEmpty(), major, next)
+                            ? asCsv(page, after == null || after.isEmpty(), major, next, roster)
                             : asJson(page, closed, next, roster));
                 }));
     }
 
     /** The pages, one after another, make one file: only the first has the column names. */
-    private static Response asCsv(FeedPager.Page<Found> page, boolean isFirst, boolean majorUnits, String next) {
+    private static Response asCsv(
+            FeedPager.Page<Found> page, boolean isFirst, boolean majorUnits, String next, GatewayRoster roster) {
         StringBuilder rows = new StringBuilder(isFirst ? JournalCsv.COLUMNS : "");
         page.items()
-                .forEach(each ->
-                        JournalCsv.append(each.ledgerShard, each.row.position(), each.row.posted(), majorUnits, rows));
+                .forEach(each -> JournalCsv.append(
+                        each.ledgerShard, each.row.position(), each.row.posted(), majorUnits, roster, rows));
         return Csv.page(rows, page.more() ? next : "");
     }
 

@@ -50,13 +50,22 @@ public final class RunRoutes {
         String id = id(exchange, Run.MAX_ID_CHARS);
         exchange.key().limits().requireNone("start a payout run, which pays any balance");
         Terms terms = terms(exchange, exchange.body(Set.of("currency", "minimum", "gateway")));
-        Runnable requirePayer = () -> {
-            if (GatewayRoster.of(exchange.placement()).payers(terms.gateway()).isEmpty()) {
-                throw Problem.of(Verdict.GATEWAY_RETIRED);
-            }
-        };
+
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.RUN.of(id)))
-                .check(requirePayer, _ -> true, () -> write(exchange, new FinanceCommand.StartRun(id, terms)));
+                .check(
+                        () -> requirePayer(exchange, terms),
+                        _ -> true,
+                        () -> write(exchange, new FinanceCommand.StartRun(id, terms)));
+    }
+
+    private static void requirePayer(Exchange exchange, Terms terms) {
+        if (lacksPayer(exchange, terms)) {
+            throw Problem.of(Verdict.GATEWAY_RETIRED);
+        }
+    }
+
+    private static boolean lacksPayer(Exchange exchange, Terms terms) {
+        return GatewayRoster.of(exchange.placement()).payers(terms.gateway()).isEmpty();
     }
 
     private static void cancel(Exchange exchange) {
@@ -96,6 +105,7 @@ public final class RunRoutes {
         boolean held = answers.stream().anyMatch(Decoder::flag);
         exchange.json(200, json -> {
             show(exchange, run, json);
+            json.writeBooleanProperty("gateway_retired", lacksPayer(exchange, run.terms()));
             progress(Progress.sum(parts), json.writeBooleanProperty("on_hold", held));
         });
     }
@@ -147,7 +157,10 @@ public final class RunRoutes {
         var plan = new Schedule.Plan(terms(exchange, body), body.whole("every_s", 1, MAX_EVERY_S) * 1000, firstAtMs);
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.SCHEDULE.of(id)))
                 .check(
-                        () -> requireTimesIfRestored(exchange, body),
+                        () -> {
+                            requireTimesIfRestored(exchange, body);
+                            requirePayer(exchange, plan.terms());
+                        },
                         _ -> true,
                         () -> writeSchedule(exchange, new FinanceCommand.AddSchedule(id, plan)));
     }

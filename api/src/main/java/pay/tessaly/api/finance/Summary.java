@@ -61,7 +61,7 @@ record Summary(String currency, Standing opening, Standing closing) {
         return all;
     }
 
-    /** Empty for a kind that moves nothing at a gateway, and for a break, whose entries name none. */
+    /** Empty for a kind that moves nothing at a gateway. */
     private static String lineOf(EntryKind kind) {
         return switch (kind) {
             case SALE, CAPTURE_HELD, CAPTURE_FAILED -> "captures";
@@ -71,6 +71,7 @@ record Summary(String currency, Standing opening, Standing closing) {
             case GATEWAY_FEE -> "gateway_fees";
             case TRANSFER_TO_BANK, TRANSFER_FROM_BANK -> "transfers";
             case CLAWBACK_HELD, CLAWBACK_RELEASED -> "clawbacks";
+            case BREAK_SURPLUS, BREAK_SHORTFALL -> "breaks";
             default -> "";
         };
     }

@@ -13,6 +13,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayEntry;
@@ -21,8 +22,13 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.TermsInForce;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.finance.Schedule;
 import tools.jackson.core.JsonGenerator;
 
 /** Adds, changes, retires and lists gateways. */
@@ -52,16 +58,35 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
             if (before == null && !LaterGateways.mayBeAdded(exchange.placement())) {
                 askForBackup(exchange);
             } else if (before != null && after.isRetired() && !before.isRetired()) {
-                OpenWork.find(
+                requireNoSchedule(
                         exchange,
-                        before.place(),
-                        () -> save(exchange, edit, before, () -> confirmRetirement(exchange, before)),
-                        saga -> {
-                            throw hasOpenWork(saga);
-                        });
+                        before,
+                        () -> OpenWork.find(
+                                exchange,
+                                before.place(),
+                                () -> save(exchange, edit, before, () -> confirmRetirement(exchange, before)),
+                                saga -> {
+                                    throw hasOpenWork(saga);
+                                }));
             } else {
                 save(exchange, edit, before, () -> show(exchange));
             }
+        });
+    }
+
+    private static void requireNoSchedule(Exchange exchange, GatewayEntry gateway, Runnable then) {
+        Shard home = exchange.placement().shards(ShardKinds.LEDGER).get(Finance.HOME);
+        exchange.read(home, new Query.OfFinance(FinanceQuery.Subject.SCHEDULES.of("")), answer -> {
+            for (Schedule schedule : answer.list(Schedule::read)) {
+                if (schedule.plan().terms().gateway().equals(gateway.number())) {
+                    throw new Problem(
+                            409,
+                            "gateway_in_use",
+                            "the payout schedule " + schedule.id()
+                                    + " names this gateway; stop it, and add one that doesn't");
+                }
+            }
+            then.run();
         });
     }
 

@@ -83,7 +83,7 @@ schemas:
   GatewaySummary:
     type: object
     description: Money that came to the gateway is positive, and money that left it negative.
-    required: [captures, refunds, chargebacks, clawbacks, payouts, gateway_fees, transfers, net]
+    required: [captures, refunds, chargebacks, clawbacks, payouts, gateway_fees, transfers, breaks, net]
     properties:
       gateway: {type: string}
       captures: {$ref: Total}
@@ -93,4 +93,5 @@ schemas:
       payouts: {$ref: Total}
       gateway_fees: {$ref: Total}
       transfers: {$ref: Total}
+      breaks: {$ref: Total}
       net: {$ref: Total}

@@ -86,6 +86,7 @@ schemas:
           phase: {type: string}
           shard: {type: integer}
           times_out_at: {$ref: Time}
+          abandoned_gateways: {type: array, items: {$ref: Id}, description: Those that it has failed over from.}
           operations: {type: array, items: {$ref: Operation}}
   Waiting:
     type: object

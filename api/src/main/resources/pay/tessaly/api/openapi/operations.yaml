@@ -407,7 +407,7 @@ schemas:
       checkouts: {$ref: IntakeState}
       refunds: {$ref: IntakeState}
       payouts: {$ref: IntakeState}
-  Scope: {type: string, enum: [checkout, support, finance, read-only, metrics, admin]}
+  Scope: {type: string, enum: [checkout, support, finance, read-only, export, metrics, admin]}
   KeyRequest:
     type: object
     required: [name, scope]

@@ -108,6 +108,7 @@ schemas:
       created_at: {$ref: Time}
       finished_at: {$ref: Time}
       on_hold: {type: boolean}
+      gateway_retired: {type: boolean, description: 'It waits, since the gateway that would pay is retired.'}
       accounts: {$ref: Count}
       examined: {$ref: Count}
       pending: {$ref: Tally}

@@ -16,6 +16,11 @@ final class FeedCursor {
     /** The feed had no rows but those fetched at this time, by the reactor's steady clock. */
     long completeMs = Matching.NEVER;
 
+    /** Each of this feed's rows from before this time has been judged, and how far that will be once the round has ended. */
+    long judgedMs = Matching.NEVER;
+
+    long roundCoversMs = Matching.NEVER;
+
     long dueMs = Long.MIN_VALUE;
     String problem = "";
 

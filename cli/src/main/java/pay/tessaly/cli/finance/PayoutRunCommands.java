@@ -58,7 +58,11 @@ public final class PayoutRunCommands extends RemoteCommand {
                         run.path("accounts"),
                         run.at("/paid/count"),
                         run.at("/pending/count"),
-                        run.path("on_hold").asBoolean(false) ? "; waiting, since all payouts are held" : "");
+                        run.path("on_hold").asBoolean(false)
+                                ? "; waiting, since all payouts are held"
+                                : run.path("gateway_retired").asBoolean(false)
+                                        ? "; waiting, since its gateway is retired"
+                                        : "");
             }
         }
         output.object(run);

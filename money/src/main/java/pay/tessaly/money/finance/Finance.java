@@ -105,6 +105,7 @@ public final class Finance implements Encodable {
             case NOTICES -> Reply.of(out -> out.number(notices.delivered()).number(notices.last()));
             case DELIVERED_TAX_CLAIMS -> Reply.of(out -> out.number(heldTax.delivered(id)));
             case GATEWAY_FUNDS -> Reply.of(gatewayFunds.in(id));
+            case GATEWAY_CLEARING -> Reply.of(gatewayFunds.postedIn(id));
             case SCHEDULE -> found(schedules.find(id));
             case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));
         };

@@ -26,7 +26,9 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** {@link HeldTax#delivered} of the currency that is the id. Since V0_5. */
         DELIVERED_TAX_CLAIMS,
         /** This shard's holdings in the currency that is the id. Since V0_5. */
-        GATEWAY_FUNDS;
+        GATEWAY_FUNDS,
+        /** This shard's slice of each gateway's clearing account, likewise. */
+        GATEWAY_CLEARING;
 
         static final List<Subject> ALL = List.of(values());
 

@@ -1,6 +1,8 @@
 package pay.tessaly.money.journal;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -13,7 +15,7 @@ import pay.tessaly.money.saga.GatewayNumber;
 
 /**
  * One ledger shard's slice of the clearing account at each of several gateways, less the payouts that are on their way. It
- * chooses a payout's gateway, and decides nothing else. With one gateway it stays empty.
+ * chooses a payout's gateway, and decides nothing else. It also keeps each gateway's account as posted. With one gateway it stays empty.
  */
 public final class GatewayFunds implements Encodable {
     private static final int RECORDS_PER_STEP = 2000;
@@ -23,6 +25,8 @@ public final class GatewayFunds implements Encodable {
 
     private final ShardHistory history;
     private final Map<String, long[]> byCurrency = new TreeMap<>();
+
+    private final Map<String, List<Totals>> posted = new TreeMap<>();
 
     /** How many an owner's hash chooses among. It is 0 until counting begins. From then on each entry counts as it is posted. */
     private int gateways;
@@ -63,12 +67,18 @@ public final class GatewayFunds implements Encodable {
     void count(Entry entry) {
         long change = gateways == 0 ? 0 : -entry.changeOf(Account.CLEARING);
         if (change != 0) {
-            placeOf(entry, gateways).ifPresent(place -> add(entry.currency(), place, change));
+            placeOf(entry, gateways).ifPresent(known -> add(entry.currency(), known, change));
+            int place = placeOf(entry, gateways).orElse(0);
+            List<Totals> accounts = posted.computeIfAbsent(entry.currency(), _ -> new ArrayList<>());
+            while (accounts.size() <= place) {
+                accounts.add(Totals.ofAllAccounts());
+            }
+            accounts.get(place).post(entry);
         }
     }
 
     /** Empty for a fee, bank transfer or break that names neither its gateway nor an owner. */
-    private static OptionalInt placeOf(Entry entry, int gateways) {
+    public static OptionalInt placeOf(Entry entry, int gateways) {
         GatewayNumber gateway = entry.origin().gateway();
         String owner = entry.checkout().isEmpty() ? entry.seller() : entry.checkout();
         return owner.isEmpty() && !gateway.isRecorded()
@@ -97,6 +107,11 @@ public final class GatewayFunds implements Encodable {
                 : new Holdings(Arrays.stream(held).boxed().toList());
     }
 
+    /** Gives whether all is counted, and then the totals of each gateway's entries, by its place. */
+    public Encodable postedIn(String currency) {
+        return out -> out.flag(hasCountedAll()).list(posted.getOrDefault(currency, List.of()), Totals::write);
+    }
+
     GatewayChoice choice(SellerAccounts seller, long amount, Holdings elsewhere) {
         Entry sale = latestSale(seller);
         int home = sale == null ? -1 : placeOf(sale, Math.max(1, gateways)).orElse(-1);
@@ -119,6 +134,7 @@ public final class GatewayFunds implements Encodable {
     public void write(Encoder out) {
         out.number(gateways).number(oldFrom).number(oldEnd);
         out.list(byCurrency.keySet(), (currency, to) -> in(currency).write(to.text(currency)));
+        out.list(posted.entrySet(), (each, to) -> to.text(each.getKey()).list(each.getValue(), Totals::write));
     }
 
     public void load(Decoder in) {
@@ -131,6 +147,11 @@ public final class GatewayFunds implements Encodable {
                     Holdings.read(in).byPlace().stream()
                             .mapToLong(Long::longValue)
                             .toArray());
+        }
+        for (int left = in.count(); left > 0; left--) {
+            posted.put(
+                    in.text(),
+                    new ArrayList<>(in.list(from -> Totals.ofAllAccounts().load(from))));
         }
     }
 }

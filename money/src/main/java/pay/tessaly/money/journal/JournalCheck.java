@@ -33,7 +33,8 @@ public final class JournalCheck {
             int onDisk,
             List<Name> lastPage,
             int inMemory,
-            Decoder rows) {
+            Decoder rows,
+            boolean hasQuarterHours) {
         static Image read(byte[] bytes) {
             Decoder whole = new Decoder(bytes);
             FeatureLevel level = FeatureLevel.readMark(whole);
@@ -45,7 +46,8 @@ public final class JournalCheck {
             Journal.addTotals(in, totals);
             int onDisk = hasOnDisk ? in.count() : 0;
             List<Name> lastPage = hasOnDisk ? in.list(Name::read) : List.of();
-            return new Image(chain, dayStarts, totals, onDisk, lastPage, in.count(), in);
+            return new Image(
+                    chain, dayStarts, totals, onDisk, lastPage, in.count(), in, level.atLeast(FeatureLevel.V0_5));
         }
     }
 
@@ -59,6 +61,7 @@ public final class JournalCheck {
     private final List<String> faults = new ArrayList<>();
     private final Map<Long, Long> dayStarts = new TreeMap<>();
     private final Map<String, Long> dayRecords = new HashMap<>();
+    private final QuarterHourCheck quarterHours = new QuarterHourCheck(totals, this::fault);
     private AccountCheck part;
     private Decoder rows;
     private int rowsCompared;
@@ -97,6 +100,7 @@ public final class JournalCheck {
                 case Stored.ACCOUNT_NAMES -> item.value().list(Name::read).forEach(part::noteListed);
                 case Stored.SEAL -> checkSeal(item);
                 case Stored.DAY_TOTALS -> checkDay(item);
+                case Stored.STANDING, Stored.QUARTER_HOUR -> checkQuarterHour(item);
                 case Stored.TIME_MARK -> checkTimeMark(item);
                 default -> {
                     if (EntryRecord.isEntry(item)) {
@@ -128,6 +132,7 @@ public final class JournalCheck {
             fault(item, "doesn't follow the entries before it");
         }
         lastPostedAtMs = posted.postedAtMs();
+        quarterHours.addEntry(posted);
         Balances.postTo(totals, posted.entry());
         part.addEntry(item, posted);
     }
@@ -159,6 +164,14 @@ public final class JournalCheck {
                 && !(item.key().equals(TimeMarks.key(chain.entries()))
                         && item.value().number() == lastPostedAtMs)) {
             fault(item, "is a time mark that doesn't match the entry before it");
+        }
+    }
+
+    private void checkQuarterHour(ShardHistory.Item item) {
+        if (pass == 0 && item.kind() == Stored.STANDING) {
+            quarterHours.addStanding(item);
+        } else if (pass == 0) {
+            quarterHours.addStart(item);
         }
     }
 
@@ -202,6 +215,9 @@ public final class JournalCheck {
     }
 
     private void compareShard() {
+        if (image.hasQuarterHours) {
+            quarterHours.compare(rows);
+        }
         if (!isSame(chain, image.chain)) {
             fault("the head of the chain doesn't match the entries");
         }

@@ -19,6 +19,8 @@ import pay.tessaly.money.saga.TimeSeries;
 public final class QuarterHours implements Encodable {
     public static final long MS = 900_000;
 
+    static final String KEY_PREFIX = "!quarter:";
+
     /** For one answer, which is read on the shard's reactor in one go. */
     private static final int MAX_RECORDS = 10_000;
 
@@ -39,7 +41,7 @@ public final class QuarterHours implements Encodable {
     QuarterHours(ShardHistory history, Journal journal) {
         this.history = history;
         this.journal = journal;
-        starts = new TimeSeries(history, Stored.QUARTER_HOUR, "!quarter:");
+        starts = new TimeSeries(history, Stored.QUARTER_HOUR, KEY_PREFIX);
     }
 
     /** Before the journal has the entry. */
@@ -65,7 +67,11 @@ public final class QuarterHours implements Encodable {
     }
 
     private Map<String, Standing> now() {
-        Map<String, Standing> all = withTotals(journal.shardTotals());
+        return standings(journal.shardTotals(), counted);
+    }
+
+    static Map<String, Standing> standings(Map<String, Totals> totals, Map<String, Standing> counted) {
+        Map<String, Standing> all = withTotals(totals);
         counted.forEach(
                 (currency, standing) -> Standing.in(all, currency).turnover().putAll(standing.turnover()));
         return all;

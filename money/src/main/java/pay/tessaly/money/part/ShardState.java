@@ -56,8 +56,8 @@ public final class ShardState implements Encodable {
             throw MalformedException.unknown("part of this shard", tag.number());
         }
         Reply reply = part.apply(command, nowMs, effects);
-        for (Act act = effects.nextAct(); act != null; act = effects.nextAct()) {
-            audit(act.requester().key().isEmpty() ? act.by(signer) : act, nowMs);
+        for (Act act = effects.nextAct(signer); act != null; act = effects.nextAct(signer)) {
+            audit(act, nowMs);
         }
         return reply;
     }

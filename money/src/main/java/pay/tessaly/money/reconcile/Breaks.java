@@ -169,15 +169,17 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
 
     @Override
     public void makeGood(Correction.Slip slip, String checkout, String seller, long nowMs) {
+        Break about = requireNonNull(find(slip.breakNumber()));
         books.post(
                 new Entry(
-                        slip.lacking() > 0 ? EntryKind.BREAK_SURPLUS : EntryKind.BREAK_SHORTFALL,
-                        seller,
-                        slip.currency(),
-                        Split.whole(Math.abs(slip.lacking())),
-                        checkout,
-                        requireNonNull(find(slip.breakNumber())).label(),
-                        slip.operation()),
+                                slip.lacking() > 0 ? EntryKind.BREAK_SURPLUS : EntryKind.BREAK_SHORTFALL,
+                                seller,
+                                slip.currency(),
+                                Split.whole(Math.abs(slip.lacking())),
+                                checkout,
+                                about.label(),
+                                slip.operation())
+                        .at(about.difference().gateway()),
                 nowMs);
     }
 
@@ -322,13 +324,14 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
                 .amounts()
                 .forEach((currency, amount) -> books.post(
                         new Entry(
-                                sign * amount > 0 ? ifMore : ifLess,
-                                difference.seller(),
-                                currency,
-                                Split.whole(Math.abs(amount)),
-                                difference.checkout(),
-                                about.label(),
-                                operation),
+                                        sign * amount > 0 ? ifMore : ifLess,
+                                        difference.seller(),
+                                        currency,
+                                        Split.whole(Math.abs(amount)),
+                                        difference.checkout(),
+                                        about.label(),
+                                        operation)
+                                .at(difference.gateway()),
                         nowMs));
     }
 

@@ -69,10 +69,6 @@ public final class Effects {
         }
     }
 
-    public @Nullable Act nextAct() {
-        return acts.isEmpty() ? null : acts.remove().act;
-    }
-
     /** @param signer of the command. It did each act that names nobody itself */
     public @Nullable Act nextAct(Requester signer) {
         for (Accepted next = acts.poll(); next != null; next = acts.poll()) {

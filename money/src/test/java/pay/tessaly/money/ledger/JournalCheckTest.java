@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -83,6 +84,34 @@ class JournalCheckTest {
                     .isNotEmpty();
             desk.records.put(position, kept);
         }
+    }
+
+    @Test
+    void wrongSumsForTheSummaryAreFound() {
+        desk.ledger().upgrade(FeatureLevel.V0_5);
+        assertThat(check(desk.image()).faults()).isEmpty();
+        for (int i = 0; i < 12; i++) {
+            desk.nowMs += 400_000;
+            desk.sell("s", i % 2 == 0 ? "USD" : "EUR", "later-" + i, Split.whole(500 + i));
+        }
+        byte[] image = desk.image();
+        assertThat(check(image).faults()).isEmpty();
+
+        List<Long> sums = desk.records.keySet().stream()
+                .filter(position -> List.of(Stored.STANDING, Stored.QUARTER_HOUR)
+                        .contains(desk.read(position).kind()))
+                .toList();
+        assertThat(sums).hasSizeGreaterThan(12);
+        for (long position : sums) {
+            Desk.Kept kept = desk.records.remove(position);
+            assertThat(check(image).faults()).as("without %s", kept).isNotEmpty();
+            desk.records.put(position, kept);
+            kept.bytes()[kept.bytes().length - 1] ^= 2;
+            assertThat(check(image).faults()).as("with %s changed", kept).isNotEmpty();
+            kept.bytes()[kept.bytes().length - 1] ^= 2;
+        }
+        image[image.length - 1] ^= 2;
+        assertThat(check(image).faults()).containsExactly("the sums for the summary don't match the entries");
     }
 
     @Test

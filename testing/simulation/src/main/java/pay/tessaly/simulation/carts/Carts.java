@@ -181,7 +181,7 @@ public final class Carts implements Scenario {
                 .filter(each -> each.getKey().startsWith("platform:funding:"))
                 .mapToLong(Map.Entry::getValue)
                 .sum();
-        long breaks = byKind.getOrDefault("break_surplus", 0L) + byKind.getOrDefault("break_shortfall", 0L);
+
         Violation.unless(
                 summary.path("sales").asLong(0)
                                 == byKind.getOrDefault("sale", 0L) + byKind.getOrDefault("capture_failed", 0L)
@@ -189,11 +189,9 @@ public final class Carts implements Scenario {
                                 == byKind.getOrDefault("refund_paid", 0L) + byKind.getOrDefault("refund_returned", 0L)
                         && summary.path("funding").asLong(0) == -funding
                         && summary.path("gateways")
-                                                .valueStream()
-                                                .mapToLong(
-                                                        each -> each.path("net").asLong())
-                                                .sum()
-                                        + breaks
+                                        .valueStream()
+                                        .mapToLong(each -> each.path("net").asLong())
+                                        .sum()
                                 == -balances.getOrDefault("gateway:clearing", 0L),
                 "the summary is %s, but the journal has %s and %s",
                 summary,

@@ -88,6 +88,16 @@ public final class TwoGateways implements Scenario {
                         && status.path("totals_match").asBoolean(),
                 "the books don't agree with the gateways: %s",
                 status);
+        for (int place = 0; place < 2; place++) {
+            long held = world.gateways().get(place).operations().stream()
+                    .filter(made ->
+                            made.status() == OperationStatus.SUCCEEDED && made.type() != OperationType.AUTHORIZATION)
+                    .mapToLong(made -> made.type() == OperationType.CAPTURE ? made.amount() : -made.amount())
+                    .sum();
+            JsonNode account =
+                    world.client().get("/v1/accounts/gateway:gateway-" + (place + 1) + ":clearing?currency=USD");
+            Violation.unless(account.path("balance").asLong() == -held, "the gateway holds %d: %s", held, account);
+        }
     }
 
     @Override

@@ -295,6 +295,48 @@ class GatewayResourceTest {
     }
 
     @Test
+    void aScheduleAndTheRetirementOfItsGatewayExcludeEachOther() {
+        String daily = "{'currency':'USD','every_s':86400,'gateway':'b'}";
+        put("/v1/payout-schedules/daily", daily);
+        assertThat(put("/v1/gateways/b", "{'state':'retired'}").text("detail")).contains("schedule daily");
+        world.client().await("DELETE", "/v1/payout-schedules/daily", "");
+        put("/v1/payout-holds/all", "{'reason':'r'}");
+        sell("x", methods("b t"));
+        put("/v1/payout-runs/r", "{'currency':'USD','gateway':'b'}");
+
+        assertThat(put("/v1/gateways/b", "{'state':'retired'}").status()).isEqualTo(200);
+        assertThat(put("/v1/payout-schedules/next", daily).text("code")).isEqualTo("gateway_retired");
+        assertThat(world.client()
+                        .get("/v1/payout-runs/r")
+                        .path("gateway_retired")
+                        .asBoolean())
+                .isTrue();
+    }
+
+    @Test
+    void aBreakCountsAtItsOwnGateway() {
+        sell("waits", methods("gateway-1 t"));
+        sell("plain", methods("b t"));
+        time.passMs(120_000);
+        world.gateways().get(1).control("POST", "/sim/breaks", "{\"kinds\": [\"left_out\"]}");
+        sell("left-out", methods("b t"));
+        time.passMs(30_000);
+
+        JsonNode breaks = world.client().get("/v1/reconciliation/breaks");
+        assertThat(breaks.findValuesAsString("checkout")).containsExactly("left-out");
+        assertThat(Stream.of("gateway-1:", "b:", "")
+                        .map(name -> world.client().get("/v1/accounts/gateway:" + name + "clearing?currency=USD"))
+                        .map(account -> account.path("debits") + " - " + account.path("credits")))
+                .containsExactly("1000 - 0", "2000 - 1000", "3000 - 1000");
+        assertThat(world.client()
+                        .get("/v1/ledger-summary?from=1970-01-01&to=2200-01-01")
+                        .findValuesAsString("net"))
+                .containsExactly("1000", "1000");
+        assertThat(world.client().get("/v1/journal").findValuesAsString("gateway"))
+                .containsExactly("gateway-1", "b", "b", "b");
+    }
+
+    @Test
     void anAuthorizationInDoubtFailsOverButNeitherADeclineNorAChallengeDoes() {
         assertThat(whereabouts(sell("declined", methods("b tok_decline", "gateway-1 t"))))
                 .isEqualTo("compensated at b");
@@ -311,6 +353,11 @@ class GatewayResourceTest {
         assertThat(once("/v1/checkouts/only", order(methods("b t"))).status()).isEqualTo(503);
         assertThat(whereabouts(checkout("doubted"))).isEqualTo("completed at gateway-1");
         time.passMs(300_000);
+        assertThat(world.client()
+                        .get("/v1/checkouts/doubted/timeline")
+                        .at("/abandoned_gateways/0")
+                        .asString())
+                .isEqualTo("b");
         assertThat(whereabouts(checkout("challenged"))).isEqualTo("requires_action at b");
 
         setWeather(1, "{}");
