@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A client's call, from the moment it is sent until its one callback. Over HTTP/2 it is its own stream, since the
  * collector pauses for each object that a waiting call keeps.
  */
-final class Call extends Http2Stream implements Prefetchable {
+final class Call extends Http2Stream {
     final long deadlineNs;
     boolean isHead;
     int status;
@@ -20,11 +20,6 @@ final class Call extends Http2Stream implements Prefetchable {
         this.deadlineNs = deadlineNs;
         this.guard = guard;
         this.onResponse = onResponse;
-    }
-
-    @Override
-    public @Nullable Object nextToFetch() {
-        return onResponse;
     }
 
     void finish(Response response) {

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class FrameReader {
     /** Any of these may throw an error of the whole connection. */
     interface Listener {
-        /** The first so many of these streams have headers among the frames that come next. The ids are unchecked. */
-        default void beforeHeaders(int[] streamIds, int count) {}
-
         void onHeaders(int streamId, Http2Head head, boolean endStream) throws Http2Exception;
 
         /** The array is valid only during the call. {@code frameBytes} includes the padding. */
@@ -48,8 +45,6 @@ final class FrameReader {
         void onGoAway(int lastStreamId);
     }
 
-    private static final int ANNOUNCED_MAX = 64;
-
     private static final int BLOCK_BYTES_MAX = HpackDecoder.HEADER_BYTES_MAX * 5 / 4;
     /** Before a block's last. Empty ones would never reach the limit on bytes. */
     private static final int SMALL_FRAGMENTS_MAX = 15;
@@ -62,7 +57,6 @@ final class FrameReader {
 
     private final Listener listener;
     private final HpackDecoder hpack = new HpackDecoder();
-    private final int[] announced = new int[ANNOUNCED_MAX];
     private @Nullable SplitBlock split;
 
     /** A header block whose CONTINUATION frames are still to come. */
@@ -100,7 +94,6 @@ final class FrameReader {
         while (startsWithWholeFrame(input)) {
             int end = Math.min(input.readableBytes(), bytes.length);
             input.getBytes(input.readerIndex(), bytes, 0, end);
-            announce(bytes, end);
             input.skipBytes(frames(bytes, end));
         }
         IDLE_ARRAY.set(bytes);
@@ -113,20 +106,6 @@ final class FrameReader {
         int length = input.getUnsignedMedium(input.readerIndex());
         require(length <= FrameWriter.FRAME_BYTES_MAX, FRAME_SIZE_ERROR, "A frame is too long");
         return input.readableBytes() >= FRAME_HEADER_LENGTH + length;
-    }
-
-    private void announce(byte[] bytes, int end) {
-        int count = 0;
-        for (int at = 0;
-                end - at >= FRAME_HEADER_LENGTH && count < ANNOUNCED_MAX;
-                at += FRAME_HEADER_LENGTH + (intAt(bytes, at) >>> 8)) {
-            if (bytes[at + 3] == Http2FrameTypes.HEADERS) {
-                announced[count++] = intAt(bytes, at + 5);
-            }
-        }
-        if (count > 1) {
-            listener.beforeHeaders(announced, count);
-        }
     }
 
     /** Returns where the last whole frame ends. */

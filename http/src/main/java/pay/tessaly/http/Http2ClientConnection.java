@@ -5,7 +5,6 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Makes calls over one HTTP/2 connection. */
 final class Http2ClientConnection extends Http2Session<Call> implements ClientConnection {
@@ -95,15 +94,6 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
             streamsMax = STREAMS_MAX;
         }
         opening = false;
-    }
-
-    @Override
-    public void beforeHeaders(int[] streamIds, int count) {
-        @Nullable Object[] calls = new Object[count];
-        for (int i = 0; i < count; i++) {
-            calls[i] = streams.get(streamIds[i]);
-        }
-        Prefetchable.fetchAll(calls);
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.function.Consumer;
 import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.cluster.host.Bulkhead;
 import pay.tessaly.engine.gateway.HttpGateway;
-import pay.tessaly.http.Prefetchable;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 
@@ -15,24 +14,12 @@ final class Guarded {
     record Gateway(HttpGateway.Endpoint endpoint, Bulkhead bulkhead) implements HttpGateway.Endpoint {
         @Override
         public void send(Request request, long timeoutMs, Consumer<Response> then) {
-            endpoint.send(request, timeoutMs, new Inside(bulkhead, then));
+            endpoint.send(request, timeoutMs, bulkhead.around(then));
         }
 
         @Override
         public void keyRefused() {
             endpoint.keyRefused();
-        }
-    }
-
-    private record Inside(Bulkhead bulkhead, Consumer<Response> then) implements Consumer<Response>, Prefetchable {
-        @Override
-        public void accept(Response response) {
-            bulkhead.accept(then, response);
-        }
-
-        @Override
-        public Object nextToFetch() {
-            return then;
         }
     }
 

@@ -3,7 +3,6 @@ package pay.tessaly.engine.gateway;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.http.Prefetchable;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
@@ -18,16 +17,11 @@ final class CaptureGatherer {
     private static final int USUAL_LEG_BYTES = 80;
 
     /** The captures of one checkout, on their first try. */
-    static final class Group implements Prefetchable {
+    static final class Group {
         private @Nullable Encoder successes;
         private int gathered;
         private int awaited;
         private boolean gathering = true;
-
-        @Override
-        public @Nullable Object nextToFetch() {
-            return successes == null ? null : successes.array();
-        }
     }
 
     private final Consumer<Command> commit;

@@ -15,7 +15,6 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.http.Headers;
-import pay.tessaly.http.Prefetchable;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.journal.Party;
@@ -309,39 +308,16 @@ public final class HttpGateway implements Gateway {
 
     private void exchange(
             OperationRef ref, Request request, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
-        endpoint.send(request, timeouts.nextMs(ref.kind()), new Asked(ref.kind(), Purpose.of(request), reader, then));
-    }
 
-    /** The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes. */
-    private final class Asked implements Consumer<Response>, Prefetchable {
-        private final OperationRef.Kind kind;
-        private final Purpose purpose;
-        private final Function<byte[], GatewayResult> reader;
-        private final Consumer<GatewayResult> then;
-
-        Asked(
-                OperationRef.Kind kind,
-                Purpose purpose,
-                Function<byte[], GatewayResult> reader,
-                Consumer<GatewayResult> then) {
-            this.kind = kind;
-            this.purpose = purpose;
-            this.reader = reader;
-            this.then = then;
-        }
-
-        @Override
-        public void accept(Response response) {
+        // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
+        Purpose purpose = Purpose.of(request);
+        OperationRef.Kind kind = ref.kind();
+        endpoint.send(request, timeouts.nextMs(ref.kind()), response -> {
             if (response.status() == 401) {
                 endpoint.keyRefused();
             }
             then.accept(interpret(kind, purpose, response, reader));
-        }
-
-        @Override
-        public Object nextToFetch() {
-            return then;
-        }
+        });
     }
 
     private GatewayResult interpret(

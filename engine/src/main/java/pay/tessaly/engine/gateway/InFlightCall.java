@@ -42,6 +42,8 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     @Nullable
     Outcome proposed;
 
+    CaptureGatherer.@Nullable Group group;
+
     CallCounts.State state = CallCounts.State.ACTIVE;
 
     /** Null until something has gone wrong, unless another may have used the key. */

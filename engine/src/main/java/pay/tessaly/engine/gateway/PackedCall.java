@@ -1,9 +1,7 @@
 package pay.tessaly.engine.gateway;
 
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.http.Prefetchable;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -11,10 +9,9 @@ import pay.tessaly.money.saga.OperationRef;
  * A gateway call as one array, beside the owner's id that it shares with its siblings. A busy node has tens of thousands open,
  * and a collection pauses for as long as it takes to copy their objects.
  */
-class PackedCall implements Prefetchable {
+class PackedCall {
     final OperationRef.Kind kind;
     final String owner;
-    CaptureGatherer.@Nullable Group group;
     private final int hash;
     private final byte[] row;
 
@@ -44,12 +41,6 @@ class PackedCall implements Prefetchable {
     final boolean isNamedBy(OperationRef ref) {
         Decoder in = new Decoder(row);
         return kind == ref.kind() && in.takeTextEquals(ref.part()) && in.count() == ref.attempt();
-    }
-
-    /** Reading the row's length fetches that too. */
-    @Override
-    public final @Nullable Object nextToFetch() {
-        return row.length > 0 ? group : null;
     }
 
     @Override
