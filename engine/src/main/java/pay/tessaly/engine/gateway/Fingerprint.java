@@ -1,12 +1,9 @@
 package pay.tessaly.engine.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import it.unimi.dsi.fastutil.HashCommon;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Locale;
+import pay.tessaly.engine.gateway.GatewayOperation.Field;
+import pay.tessaly.engine.json.JsonFields;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -20,22 +17,17 @@ enum Fingerprint {
     /** Compares a request with its own answer, and takes eight bytes at a step. */
     LOCAL;
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     long of(GatewayOperation made) {
-        return of(
-                made.type(), made.reference(), made.amount(), made.currency().toUpperCase(Locale.ROOT), made.parent());
+        long hash = mix(mix(HashCommon.mix(made.amount()), made, Field.TYPE), made, Field.REFERENCE);
+        return mix(mix(hash, made.currency().toUpperCase(Locale.ROOT)), made, Field.PARENT);
     }
 
     /** That of the operation which this call makes. */
     long of(GatewayCall call, String reference) {
         OperationRef.Kind kind = call.ref().kind();
-        return of(
-                GatewayOperation.typeOf(kind),
-                reference,
-                kind == OperationRef.Kind.VOID ? 0 : call.amount(),
-                call.currency(),
-                kind == OperationRef.Kind.AUTHORIZATION ? "" : call.subject());
+        long hash = HashCommon.mix(kind == OperationRef.Kind.VOID ? 0 : call.amount());
+        hash = mix(mix(hash, GatewayOperation.typeOf(kind)), reference);
+        return mix(mix(hash, call.currency()), kind == OperationRef.Kind.AUTHORIZATION ? "" : call.subject());
     }
 
     /** Empty terms leave it as releases before 0.5 know it. */
@@ -43,12 +35,12 @@ enum Fingerprint {
         return terms.isEmpty() ? shared : SHARED.mix(shared, terms);
     }
 
-    private long of(String type, String reference, long amount, String currency, String parent) {
-        return mix(mix(mix(mix(HashCommon.mix(amount), type), reference), currency), parent);
+    private long mix(long hash, GatewayOperation made, Field field) {
+        return this == SHARED ? mix(hash, made.text(field)) : made.fields().mix(hash, field.ordinal());
     }
 
     private long mix(long hash, String text) {
-        return this == SHARED ? mixCharacters(hash, text.toCharArray()) : mixWords(hash, text.getBytes(UTF_8));
+        return this == SHARED ? mixCharacters(hash, text.toCharArray()) : JsonFields.mix(hash, text);
     }
 
     private static long mixCharacters(long hash, char[] text) {
@@ -57,18 +49,5 @@ enum Fingerprint {
             mixed = HashCommon.mix(mixed ^ next);
         }
         return mixed;
-    }
-
-    private static long mixWords(long hash, byte[] text) {
-        long mixed = hash;
-        int at = 0;
-        for (; at <= text.length - Long.BYTES; at += Long.BYTES) {
-            mixed = HashCommon.mix(mixed ^ (long) WORD.get(text, at));
-        }
-        long rest = at > 0 ? (long) WORD.get(text, text.length - Long.BYTES) : text.length;
-        for (int i = 0; at == 0 && i < text.length; i++) {
-            rest = rest << Byte.SIZE | (text[i] & 0xFF);
-        }
-        return HashCommon.murmurHash3(mixed ^ rest) + text.length;
     }
 }

@@ -4,7 +4,10 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonFields;
 import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.money.checkout.HoldTerms;
 import pay.tessaly.money.checkout.Order;
@@ -14,23 +17,12 @@ import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
- * The fields of a gateway's operation that matter here.
+ * The fields of a gateway's operation that matter here. Each is read from the answer only when it is asked for.
  *
- * @param reason the {@link GatewayCall#reason} in its metadata, or empty
  * @param gateway where a search of {@link EveryGateway} found it
  */
 public record GatewayOperation(
-        String id,
-        String type,
-        String reference,
-        String status,
-        String currency,
-        long amount,
-        String parent,
-        String declineCode,
-        String actionUrl,
-        long passedAtMs,
-        String reason,
+String id, JsonFields fields,
         GatewayNumber gateway) {
     /** Of several under one reference, a success counts before a pending one, and that before a decline. */
     public static final Comparator<GatewayOperation> FURTHEST_LAST =
@@ -44,6 +36,23 @@ public record GatewayOperation(
 
     /** A shop sends its shopper there, so no other scheme is passed on. */
     private static final Pattern ACTION_URL = Pattern.compile("(?=.{1,2048}$)(?i:https?)://[!-~]+");
+
+    enum Field {
+        ID,
+        TYPE,
+        REFERENCE,
+        STATUS,
+        AMOUNT,
+        CURRENCY,
+        PARENT,
+        METADATA,
+        DECLINE_CODE,
+        ACTION_URL,
+        PASSED_AT
+    }
+
+    private static final JsonFields.Names NAMES =
+            new JsonFields.Names(Stream.of(Field.values()).map(Json::name).toList());
 
     /** The operation may well be the call's own, but can't be recorded. */
     static final class IdTooLong extends MalformedException {
@@ -60,84 +69,77 @@ public record GatewayOperation(
         return read(HttpAnswers.field(body, "operation", JsonValue.Kind.OBJECT));
     }
 
+    static GatewayOperation parse(byte[] body) {
+        return of(JsonFields.parse(body, NAMES));
+    }
+
     static GatewayOperation read(JsonValue operation) {
-        String id = "";
-        String type = "";
-        String reference = "";
-        String status = "";
-        String currency = "";
-        long amount = -1;
-        String parent = "";
-        String declineCode = "";
-        String actionUrl = "";
-        long passedAtMs = GatewayResult.Decided.UNTOLD;
-        String reason = "";
-        for (JsonValue field = operation.first(); field != null; field = field.next()) {
-            switch (field.name()) {
-                case "id" -> id = field.text();
-                case "type" -> type = field.text();
-                case "reference" -> reference = field.text();
-                case "status" -> status = field.text();
-                case "currency" -> currency = field.text();
-                case "amount" -> amount = field.whole(-1);
-                case "parent" -> parent = field.text();
-                case "decline_code" -> declineCode = declineCode(field.text());
-                case "action_url" -> actionUrl = field.text();
-                case "passed_at" -> passedAtMs = passedAtMs(field.text());
-                case "metadata" -> reason = reason(field);
-                default -> {}
-            }
-        }
-        return new GatewayOperation(
-                checkedId(id),
-                type,
-                reference,
-                status,
-                currency,
-                amount,
-                parent,
-                declineCode,
-                actionUrl,
-                passedAtMs,
-                reason,
-                GatewayNumber.BY_HASH);
+        return of(JsonFields.of(operation, NAMES));
+    }
+
+    private static GatewayOperation of(JsonFields fields) {
+        return new GatewayOperation(checkedId(fields.text(Field.ID.ordinal())), fields, GatewayNumber.BY_HASH);
     }
 
     GatewayOperation at(GatewayNumber where) {
-        return new GatewayOperation(
-                id,
-                type,
-                reference,
-                status,
-                currency,
-                amount,
-                parent,
-                declineCode,
-                actionUrl,
-                passedAtMs,
-                reason,
-                where);
+        return new GatewayOperation(id, fields, where);
     }
 
-    private static String reason(JsonValue metadata) {
+    String text(Field field) {
+        return fields.text(field.ordinal());
+    }
+
+    private boolean has(Field field, String text) {
+        return fields.textIs(field.ordinal(), text);
+    }
+
+    public String type() {
+        return text(Field.TYPE);
+    }
+
+    public String reference() {
+        return text(Field.REFERENCE);
+    }
+
+    public String status() {
+        return text(Field.STATUS);
+    }
+
+    public String currency() {
+        return text(Field.CURRENCY);
+    }
+
+    /** -1 unless it is whole. */
+    public long amount() {
+        return fields.value(Field.AMOUNT.ordinal()).whole(-1);
+    }
+
+    public String parent() {
+        return text(Field.PARENT);
+    }
+
+    public String declineCode() {
+        String code = text(Field.DECLINE_CODE);
+        return DECLINE_CODE.matcher(code).matches() ? code : "";
+    }
+
+    /** The {@link GatewayCall#reason} in its metadata, or empty. */
+    public String reason() {
         String reason = "";
-        for (JsonValue label = metadata.first(); label != null; label = label.next()) {
+        for (JsonValue label = fields.value(Field.METADATA.ordinal()).first(); label != null; label = label.next()) {
             reason = label.name().equals("reason") || label.name().equals("terms") ? label.text() : reason;
         }
         return reason;
     }
 
     /** The operation counts without it. */
-    private static long passedAtMs(String time) {
+    private long passedAtMs() {
+        String time = text(Field.PASSED_AT);
         try {
-            return Instant.parse(time).toEpochMilli();
+            return time.isEmpty() ? GatewayResult.Decided.UNTOLD : Instant.parse(time).toEpochMilli();
         } catch (DateTimeException | ArithmeticException _) {
             return GatewayResult.Decided.UNTOLD;
         }
-    }
-
-    private static String declineCode(String code) {
-        return DECLINE_CODE.matcher(code).matches() ? code : "";
     }
 
     private static String checkedId(String id) {
@@ -163,7 +165,7 @@ public record GatewayOperation(
 
     /** Whether it is of a type that a call makes. */
     boolean wasAskedFor() {
-        return OperationRef.Kind.ALL.stream().anyMatch(kind -> typeOf(kind).equals(type));
+        return OperationRef.Kind.ALL.stream().anyMatch(kind -> has(Field.TYPE, typeOf(kind)));
     }
 
     /** What a callback's node tells the leader: {@link Fingerprint#SHARED}, and a hold's terms. */
@@ -172,7 +174,7 @@ public record GatewayOperation(
     }
 
     private String holdTerms() {
-        return type.equals(typeOf(OperationRef.Kind.AUTHORIZATION)) ? reason : "";
+        return has(Field.TYPE, typeOf(OperationRef.Kind.AUTHORIZATION)) ? reason() : "";
     }
 
     /** Whether it is a hold on another card than these terms stand for. */
@@ -186,7 +188,7 @@ public record GatewayOperation(
     }
 
     public boolean isFor(long askedAmount, String askedCurrency) {
-        return amount == askedAmount && currency.equalsIgnoreCase(askedCurrency);
+        return amount() == askedAmount && currency().equalsIgnoreCase(askedCurrency);
     }
 
     public Trace.Status traceStatus() {
@@ -196,25 +198,26 @@ public record GatewayOperation(
     }
 
     public Trace trace(OperationRef ref) {
-        return new Trace(ref, id, traceStatus(), amount, reason, declineCode);
+        return new Trace(ref, id, traceStatus(), amount(), reason(), declineCode());
     }
 
     /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */
     public boolean isLateFact() {
-        return type.equals("chargeback") || type.equals("chargeback_reversal") || type.equals("payout_return");
+        return has(Field.TYPE, "chargeback") || has(Field.TYPE, "chargeback_reversal") || has(Field.TYPE, "payout_return");
     }
 
     /** What it shows of the operation that has its reference. A late fact proves that its parent succeeded. */
     public GatewayResult gatewayResult() {
         if (isLateFact()) {
-            return new GatewayResult.Decided(true, checkedId(parent));
+            return new GatewayResult.Decided(true, checkedId(parent()));
         }
-        return switch (status) {
-            case "succeeded" -> new GatewayResult.Decided(true, id, "", passedAtMs);
-            case "declined" -> new GatewayResult.Decided(false, id, declineCode, GatewayResult.Decided.UNTOLD);
-            case "requires_action" ->
-                new GatewayResult.Pending(id, ACTION_URL.matcher(actionUrl).matches() ? actionUrl : "");
-            default -> new GatewayResult.Pending(id);
-        };
+        if (has(Field.STATUS, "succeeded")) {
+            return new GatewayResult.Decided(true, id, "", passedAtMs());
+        }
+        if (has(Field.STATUS, "declined")) {
+            return new GatewayResult.Decided(false, id, declineCode(), GatewayResult.Decided.UNTOLD);
+        }
+        String url = has(Field.STATUS, "requires_action") ? text(Field.ACTION_URL) : "";
+        return new GatewayResult.Pending(id, ACTION_URL.matcher(url).matches() ? url : "");
     }
 }

@@ -16,7 +16,7 @@ final class HttpAnswers {
     private HttpAnswers() {}
 
     static GatewayOperation operation(byte[] body) {
-        return GatewayOperation.read(JsonValue.parseLeniently(body));
+        return GatewayOperation.parse(body);
     }
 
     static List<GatewayOperation> operations(byte[] body, String name) {

@@ -40,6 +40,49 @@ final class JsonReader {
     }
 
     JsonValue read() {
+        startInUtf8();
+        JsonValue root = skipSpace() == END ? new JsonValue(Kind.MISSING, "", bytes, at) : value("", 1);
+        require(!isStrict || skipSpace() == END);
+        return root;
+    }
+
+    JsonFields fields(JsonFields.Names names) {
+        startInUtf8();
+        var fields = new JsonFields(bytes, names);
+        require(takeToken('{'));
+        if (takeToken('}')) {
+            return fields;
+        }
+        do {
+            int from = takePlainString();
+            int place = from == END ? names.placeOf(name()) : names.placeOf(bytes, from, at - 1);
+            require(takeToken(':'));
+            from = takePlainString();
+            if (from == END) {
+                fields.set(place, value("", 2));
+            } else {
+                fields.setPlain(place, from, at - 1);
+            }
+        } while (takeToken(','));
+        require(take('}'));
+        return fields;
+    }
+
+    /** Takes a string of {@link PlainBytes} if one is next, and gives the place of its first. Otherwise it gives {@link #END}. */
+    private int takePlainString() {
+        if (skipSpace() != '"') {
+            return END;
+        }
+        int from = at + 1;
+        int to = PlainBytes.end(bytes, from);
+        if (to == bytes.length || bytes[to] != '"') {
+            return END;
+        }
+        at = to + 1;
+        return from;
+    }
+
+    private void startInUtf8() {
         Charset charset = charset();
         if (!charset.equals(UTF_8)) {
             bytes = decode(charset, 0, bytes.length).getBytes(UTF_8);
@@ -47,9 +90,6 @@ final class JsonReader {
         if (peek() > Byte.MAX_VALUE && Arrays.equals(Arrays.copyOf(bytes, 3), BYTE_ORDER_MARK)) {
             at = BYTE_ORDER_MARK.length;
         }
-        JsonValue root = skipSpace() == END ? new JsonValue(Kind.MISSING, "", bytes, at) : value("", 1);
-        require(!isStrict || skipSpace() == END);
-        return root;
     }
 
     /** Some editors and shells save UTF-16. A text starts with ASCII, so its zeros show that if no mark does. */
@@ -246,8 +286,7 @@ final class JsonReader {
     }
 
     private boolean takeToken(char token) {
-        skipSpace();
-        return take(token);
+        return take(token) || (skipSpace() == token && take(token));
     }
 
     private boolean take(char expected) {

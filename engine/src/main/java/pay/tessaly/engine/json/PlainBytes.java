@@ -34,6 +34,28 @@ final class PlainBytes {
         return at;
     }
 
+    /** Like {@link #wordAt}, with zeros from {@code to} on. */
+    static long wordUpTo(byte[] bytes, int at, int to) {
+        int count = to - at;
+        if (count <= 0) {
+            return 0;
+        }
+        if (count >= Long.BYTES) {
+            return wordAt(bytes, at);
+        }
+        return to >= Long.BYTES
+                ? wordAt(bytes, to - Long.BYTES) >>> (Long.SIZE - count * Byte.SIZE)
+                : shortWord(bytes, at, to);
+    }
+
+    private static long shortWord(byte[] bytes, int from, int to) {
+        long word = 0;
+        for (int at = to - 1; at >= from; at--) {
+            word = word << Byte.SIZE | (bytes[at] & 0xFF);
+        }
+        return word;
+    }
+
     /** Eight bytes, of which the first is the lowest. */
     static long wordAt(byte[] bytes, int at) {
         return (long) WORD.get(bytes, at);

@@ -67,6 +67,42 @@ class JsonFuzzTest {
         assertThat(refused).isBetween(SEEDS / 4, SEEDS * 3 / 4);
     }
 
+    @Test
+    void knownFieldsReadAsInTheTree() {
+        List<String> names = List.of("a", "abcdefgh", "abcdefghi", "abcdefghijklmnop");
+        List<String> keys = List.of("a", "ab", "\\u0061", "abcdefg", "abcdefgh", "abcdefghi", "abcdefghijklmnop", "abcdefghijklmnopq");
+        List<String> values = List.of("\"\"", "\"12\"", "7", "\"a longer plain text\"", "\"é\\n\"", "null", "{\"a\":[1]}");
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var random = new Random(seed);
+            byte[] whole = IntStream.range(0, random.nextInt(7))
+                    .mapToObj(_ -> '"' + keys.get(random.nextInt(keys.size())) + "\":" + values.get(random.nextInt(values.size())))
+                    .collect(Collectors.joining(random.nextBoolean() ? "," : " , ", "{", "}"))
+                    .getBytes(UTF_8);
+            compareFields(random.nextBoolean() ? damaged(whole, random) : whole, names);
+        }
+    }
+
+    private static void compareFields(byte[] text, List<String> names) {
+        JsonValue tree;
+        try {
+            tree = JsonValue.parseLeniently(text);
+        } catch (MalformedJsonException _) {
+            tree = JsonValue.parse(new byte[0]);
+        }
+        if (!tree.is(JsonValue.Kind.OBJECT)) {
+            assertThatThrownBy(() -> JsonFields.parse(text, new JsonFields.Names(names))).isInstanceOf(MalformedJsonException.class);
+            return;
+        }
+        JsonFields fields = JsonFields.parse(text, new JsonFields.Names(names));
+        for (int place = 0; place < names.size(); place++) {
+            JsonValue expected = tree.field(names.get(place));
+            assertThat(fields.text(place)).isEqualTo(expected.text());
+            assertThat(fields.textIs(place, "12")).isEqualTo(expected.text().equals("12"));
+            assertThat(fields.value(place).whole(-1)).isEqualTo(expected.whole(-1));
+            assertThat(fields.mix(1, place)).isEqualTo(JsonFields.mix(1, expected.text()));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
     void readsEachEncodingWithAndWithoutItsMark(String name) {
