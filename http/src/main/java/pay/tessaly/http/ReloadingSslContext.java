@@ -2,6 +2,7 @@ package pay.tessaly.http;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -84,6 +85,17 @@ public final class ReloadingSslContext extends SslContext {
     @Override
     public SSLEngine newEngine(ByteBufAllocator allocator, String peerHost, int peerPort) {
         return current.context.newEngine(allocator, peerHost, peerPort);
+    }
+
+    /** The context's own handlers take many records in one call, which those around {@link #newEngine} don't. */
+    @Override
+    protected SslHandler newHandler(ByteBufAllocator allocator, boolean startTls) {
+        return current.context.newHandler(allocator);
+    }
+
+    @Override
+    protected SslHandler newHandler(ByteBufAllocator allocator, String peerHost, int peerPort, boolean startTls) {
+        return current.context.newHandler(allocator, peerHost, peerPort);
     }
 
     @Override

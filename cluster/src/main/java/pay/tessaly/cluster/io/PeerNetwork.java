@@ -5,16 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -22,9 +18,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.LengthFieldPrepender;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -40,8 +34,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Network;
 
@@ -50,8 +42,6 @@ import pay.tessaly.cluster.host.Network;
  * one of the two connections. TCP's acknowledgements then ride on packets, where each would have been a segment.
  */
 public final class PeerNetwork implements Network {
-    private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
-
     /** Above what any node makes now. A log of 0.4.0 can hold a larger entry, and its shard stands until that is replicated. */
     static final int MAX_TAKEN_BYTES = 8 * MAX_PACKET_BYTES;
 
@@ -158,9 +148,9 @@ public final class PeerNetwork implements Network {
     }
 
     private static void receive(Channel channel, Consumer<byte[]> packets) {
-        channel.pipeline().addLast(new Packets(packets));
-        // Last, since the old decoder hands on what came behind the proof there and then.
-        channel.pipeline().replace(FRAMES, FRAMES, frames(MAX_TAKEN_BYTES));
+        channel.pipeline().remove(LengthFieldPrepender.class);
+        // The old decoder hands on what came behind the proof there and then.
+        channel.pipeline().replace(FRAMES, FRAMES, new PacketReader(packets));
     }
 
     /** A dialler first names its loop, in one byte. Most of what it sends is for the same loop here. */
@@ -221,7 +211,8 @@ public final class PeerNetwork implements Network {
                 link.waiting.add(packet);
             }
         } else if (link.proven.isWritable()) {
-            link.proven.writeAndFlush(Unpooled.wrappedBuffer(packet), link.proven.voidPromise());
+            ByteBuf frame = link.proven.alloc().ioBuffer(LENGTH_BYTES + packet.length);
+            link.proven.writeAndFlush(frame.writeInt(packet.length).writeBytes(packet), link.proven.voidPromise());
         }
     }
 
@@ -310,7 +301,10 @@ public final class PeerNetwork implements Network {
                         .addLast(
                                 new IdleStateHandler(0, 0, dialled ? IDLE_S : 2 * IDLE_S),
                                 new LengthFieldPrepender(LENGTH_BYTES))
-                        .addLast(FRAMES, frames(Handshake.MAX_FRAME_BYTES))
+                        .addLast(
+                                FRAMES,
+                                new LengthFieldBasedFrameDecoder(
+                                        Handshake.MAX_FRAME_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES))
                         .addLast(new Handshake(secret, own, requiredLevel.get(), dialled, onProven));
             }
         };
@@ -326,37 +320,5 @@ public final class PeerNetwork implements Network {
 
     private synchronized void forget(Channel channel) {
         strangers.remove(channel);
-    }
-
-    private static LengthFieldBasedFrameDecoder frames(int maxBytes) {
-        return new LengthFieldBasedFrameDecoder(maxBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
-    }
-
-    private static final class Packets extends SimpleChannelInboundHandler<ByteBuf> {
-        private final Consumer<byte[]> receiver;
-
-        Packets(Consumer<byte[]> receiver) {
-            this.receiver = receiver;
-        }
-
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-            receiver.accept(ByteBufUtil.getBytes(frame));
-        }
-
-        @Override
-        public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof IdleStateEvent) {
-                context.close();
-            }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException)) {
-                LOG.warn("closing the connection with {}", context.channel().remoteAddress(), cause);
-            }
-            context.close();
-        }
     }
 }

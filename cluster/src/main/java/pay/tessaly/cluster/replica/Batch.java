@@ -18,7 +18,7 @@ public final class Batch {
     private static final int FULL_BYTES = 256 << 10;
 
     final long startedMs;
-    private final Encoder commands = new Encoder(256);
+    private final Encoder commands;
     private final List<@Nullable Consumer<Answer>> replies = new ArrayList<>();
 
     /** Those who wait for the whole batch, and have no command in it. */
@@ -26,7 +26,9 @@ public final class Batch {
 
     private record Waiter(Consumer<Answer> reply, Answer onceCommitted) {}
 
-    Batch(long startedMs) {
+    /** @param commands is this batch's until it is sealed */
+    Batch(long startedMs, Encoder commands) {
+        this.commands = commands.clear();
         this.startedMs = startedMs;
     }
 

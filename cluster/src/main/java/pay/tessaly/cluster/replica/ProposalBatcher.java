@@ -83,6 +83,7 @@ final class ProposalBatcher implements Leader {
     private final ArrayDeque<Write> undecided = new ArrayDeque<>();
     private final Encoder logged = new Encoder();
     private final Encoder proposed = new Encoder();
+    private Encoder firstBatch = new Encoder();
     private List<Read> reads = new ArrayList<>();
     private @Nullable QuorumMark nextMark;
     private boolean marking;
@@ -251,7 +252,7 @@ final class ProposalBatcher implements Leader {
     /** Gives the batch that one more command or caller goes into. */
     private Batch join(long arrivedMs) {
         if (batches.isEmpty() || batches.getLast().isFull()) {
-            batches.add(new Batch(arrivedMs));
+            batches.add(new Batch(arrivedMs, batches.isEmpty() ? firstBatch : new Encoder()));
         }
         calls++;
         sendSoon();
@@ -320,12 +321,16 @@ final class ProposalBatcher implements Leader {
             confirming.add(round);
             consensus.confirm(() -> guard.execute(() -> finish(confirming)));
         } else {
+            byte[] sealed = batch.seal(loop.wallMs());
+            if (batch.isFull()) {
+                firstBatch = new Encoder();
+            }
             committing.add(round);
             if (pacer.overlaps() && !round.reads.isEmpty()) {
                 // The commit also waits for this node's disk, which the reads don't need.
                 consensus.confirmByNextAppends(() -> guard.execute(() -> serveReads(round)));
             }
-            consensus.replicate(batch.seal(loop.wallMs()), pacer.overlaps());
+            consensus.replicate(sealed, pacer.overlaps());
         }
         if (!batches.isEmpty()) {
             sendSoon();

@@ -102,17 +102,23 @@ final class Wal {
         pauses++;
     }
 
-    synchronized void resume() {
-        pauses--;
+    void resume() {
+        synchronized (this) {
+            pauses--;
+        }
         writeSoon();
     }
 
     /** Nothing that was appended need be written before this is called. */
-    synchronized void writeSoon() {
-        if (!writing && pauses == 0 && !unwritten.isEmpty()) {
+    void writeSoon() {
+        synchronized (this) {
+            if (writing || pauses > 0 || unwritten.isEmpty()) {
+                return;
+            }
             writing = true;
-            writer.execute(this::write);
         }
+        // Outside the lock, since the writer may take this core at once.
+        writer.execute(this::write);
     }
 
     private void add(Run run, Encoder record, boolean followsSync) {

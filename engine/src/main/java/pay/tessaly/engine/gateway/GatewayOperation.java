@@ -21,9 +21,7 @@ import pay.tessaly.money.saga.OperationRef;
  *
  * @param gateway where a search of {@link EveryGateway} found it
  */
-public record GatewayOperation(
-String id, JsonFields fields,
-        GatewayNumber gateway) {
+public record GatewayOperation(String id, JsonFields fields, GatewayNumber gateway) {
     /** Of several under one reference, a success counts before a pending one, and that before a decline. */
     public static final Comparator<GatewayOperation> FURTHEST_LAST =
             Comparator.comparing(GatewayOperation::traceStatus);
@@ -136,7 +134,9 @@ String id, JsonFields fields,
     private long passedAtMs() {
         String time = text(Field.PASSED_AT);
         try {
-            return time.isEmpty() ? GatewayResult.Decided.UNTOLD : Instant.parse(time).toEpochMilli();
+            return time.isEmpty()
+                    ? GatewayResult.Decided.UNTOLD
+                    : Instant.parse(time).toEpochMilli();
         } catch (DateTimeException | ArithmeticException _) {
             return GatewayResult.Decided.UNTOLD;
         }
@@ -203,7 +203,9 @@ String id, JsonFields fields,
 
     /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */
     public boolean isLateFact() {
-        return has(Field.TYPE, "chargeback") || has(Field.TYPE, "chargeback_reversal") || has(Field.TYPE, "payout_return");
+        return has(Field.TYPE, "chargeback")
+                || has(Field.TYPE, "chargeback_reversal")
+                || has(Field.TYPE, "payout_return");
     }
 
     /** What it shows of the operation that has its reference. A late fact proves that its parent succeeded. */

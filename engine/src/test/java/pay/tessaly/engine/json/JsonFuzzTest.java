@@ -70,12 +70,15 @@ class JsonFuzzTest {
     @Test
     void knownFieldsReadAsInTheTree() {
         List<String> names = List.of("a", "abcdefgh", "abcdefghi", "abcdefghijklmnop");
-        List<String> keys = List.of("a", "ab", "\\u0061", "abcdefg", "abcdefgh", "abcdefghi", "abcdefghijklmnop", "abcdefghijklmnopq");
-        List<String> values = List.of("\"\"", "\"12\"", "7", "\"a longer plain text\"", "\"é\\n\"", "null", "{\"a\":[1]}");
+        List<String> keys = List.of(
+                "a", "ab", "\\u0061", "abcdefg", "abcdefgh", "abcdefghi", "abcdefghijklmnop", "abcdefghijklmnopq");
+        List<String> values =
+                List.of("\"\"", "\"12\"", "7", "\"a longer plain text\"", "\"é\\n\"", "null", "{\"a\":[1]}");
         for (int seed = 0; seed < SEEDS; seed++) {
             var random = new Random(seed);
             byte[] whole = IntStream.range(0, random.nextInt(7))
-                    .mapToObj(_ -> '"' + keys.get(random.nextInt(keys.size())) + "\":" + values.get(random.nextInt(values.size())))
+                    .mapToObj(_ -> '"' + keys.get(random.nextInt(keys.size())) + "\":"
+                            + values.get(random.nextInt(values.size())))
                     .collect(Collectors.joining(random.nextBoolean() ? "," : " , ", "{", "}"))
                     .getBytes(UTF_8);
             compareFields(random.nextBoolean() ? damaged(whole, random) : whole, names);
@@ -90,7 +93,8 @@ class JsonFuzzTest {
             tree = JsonValue.parse(new byte[0]);
         }
         if (!tree.is(JsonValue.Kind.OBJECT)) {
-            assertThatThrownBy(() -> JsonFields.parse(text, new JsonFields.Names(names))).isInstanceOf(MalformedJsonException.class);
+            assertThatThrownBy(() -> JsonFields.parse(text, new JsonFields.Names(names)))
+                    .isInstanceOf(MalformedJsonException.class);
             return;
         }
         JsonFields fields = JsonFields.parse(text, new JsonFields.Names(names));
