@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # What the card is asked for.
-plant card-pays-gross carts checkout/Order 'total += leg.card();' 'total += leg.split.amount();'
+plant card-pays-gross carts checkout/Order 'total += card(leg);' 'total += split(leg).amount();'
 plant reduced-keeps-coupon carts checkout/Order 'least, terms.amount() - least' 'least, (terms.amount() - least) / 2'
 
 # Who gets a refund, and who bears it.

@@ -1,9 +1,8 @@
 package pay.tessaly.api.payments;
 
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Times;
@@ -21,17 +20,15 @@ final class PayableFields {
 
     private PayableFields() {}
 
-    /** By seller, for the legs that aren't payable at once. */
-    static Map<String, Deferral> of(List<Fields> legs) {
-        Map<String, Deferral> bySeller = Map.of();
-        for (int i = 0; i < legs.size(); i++) {
-            Deferral deferral = of(legs.get(i));
-            if (deferral != null) {
-                bySeller = bySeller.isEmpty() ? new HashMap<>() : bySeller;
-                bySeller.put(legs.get(i).id("seller"), deferral);
-            }
+    /** As {@link pay.tessaly.money.checkout.Order#withDeferrals} takes them. */
+    static List<@Nullable Deferral> of(List<Fields> legs) {
+        List<@Nullable Deferral> byLeg = new ArrayList<>(legs.size());
+        boolean hasAny = false;
+        for (Fields leg : legs) {
+            byLeg.add(of(leg));
+            hasAny |= byLeg.getLast() != null;
         }
-        return bySeller;
+        return hasAny ? byLeg : List.of();
     }
 
     /** A call releases a leg with a time too, so the flag adds nothing to a time. */

@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import static java.util.Objects.requireNonNull;
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import java.util.List;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -24,6 +26,7 @@ import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Steps;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
@@ -76,8 +79,10 @@ public final class Checkout implements Saga {
     }
 
     private final String id;
+private @Nullable Text idText;
     private final Order order;
-    private final Requester requester;
+    final Text keyName;
+    final String actor;
     final CheckoutSteps steps;
     final long createdAtMs;
     Phase phase = Phase.AUTHORIZING;
@@ -110,18 +115,19 @@ public final class Checkout implements Saga {
     /** Not stored. It is 0 unless the amounts were filled in as the checkout was read. */
     private int versionOnceRestated;
 
-    Checkout(String id, Order order, Requester requester, CheckoutSteps steps, long createdAtMs) {
+    Checkout(String id, Order order, Text keyName, String actor, CheckoutSteps steps, long createdAtMs) {
         this.id = id;
         this.order = order;
-        this.requester = requester;
+        this.keyName = keyName;
+this.actor = actor;
         this.steps = steps;
         this.createdAtMs = createdAtMs;
     }
 
     static Checkout start(String id, Order order, Origin asked, Context context) {
         Origin origin = asked.readableAt(context.level());
-        var steps = new CheckoutSteps(id, order, origin.gateway(), Step::new);
-        Checkout checkout = new Checkout(id, order, origin.requester(), steps, context.nowMs());
+        var steps = new CheckoutSteps(id, order, origin.gateway(), new Steps(CheckoutSteps.countFor(order.legCount()), context.nowMs()));
+        Checkout checkout = new Checkout(id, order, Text.of(origin.requester().key()), origin.requester().actor(), steps, context.nowMs());
         checkout.hasReleasedForm = !context.level().atLeast(FeatureLevel.V0_5);
         steps.holdLacksTerms = checkout.hasReleasedForm;
         checkout.changedAtMs = context.nowMs();
@@ -159,7 +165,7 @@ public final class Checkout implements Saga {
     Verdict capture(Context context) {
         if (!captureAsked && phase.isUndecided()) {
             captureAsked = true;
-            context.effects().acceptedUnlessBy(requester.key(), act("checkout.captured"));
+            context.effects().acceptedUnlessBy(keyName.toString(), act("checkout.captured"));
             if (order.manualCapture()) {
                 deadlineMs = context.nowMs() + order.timeoutS() * 1000L;
             }
@@ -215,9 +221,26 @@ public final class Checkout implements Saga {
         Kind kind = outcome.ref().kind();
         int leg = order.legOf(outcome.ref().part());
         Step step = steps.find(kind, leg);
-        if (step == null || !step.settle(outcome, context.nowMs())) {
-            return false;
+        boolean isNews = step != null && step.settle(outcome, context.nowMs());
+        if (isNews) {
+            follow(kind, leg, context);
         }
+        return isNews;
+    }
+
+    /** Like {@link #settle}, for a capture that has succeeded. */
+    boolean captured(Text seller, int attempt, Text operation, Context context) {
+        int leg = order.legOf(seller);
+        boolean isNews = leg != NO_LEG && steps.capture(leg).settle(attempt, Outcome.Result.SUCCEEDED, operation, Text.EMPTY, context.nowMs());
+        if (isNews) {
+            follow(Kind.CAPTURE, leg, context);
+        }
+        return isNews;
+    }
+
+    /** Acts on the outcome that a step has just taken. */
+    private void follow(Kind kind, int leg, Context context) {
+        Step step = requireNonNull(steps.find(kind, leg));
         if (kind == Kind.CAPTURE && step.isOpen()) {
             steps.skipLostKeys(leg, context.nowMs());
         }
@@ -237,7 +260,6 @@ public final class Checkout implements Saga {
             post(EntryKind.CAPTURE_REVERSED, leg, step, context);
         }
         advance(context);
-        return true;
     }
 
     /** The ledger has acknowledged one of this checkout's entries. Returns whether that changed it. */
@@ -250,14 +272,6 @@ public final class Checkout implements Saga {
         }
         advance(context);
         return true;
-    }
-
-    /** While it waits for the ledger it can't be packed, and is mostly just written out again. This leaves seven objects of some fifty. */
-    void shrinkIfPosting() {
-        if (phase == Phase.POSTING) {
-            steps.pack();
-            order.forgetDetails();
-        }
     }
 
     /** A leg that is posting will be sold, and its sale is ahead of any refund in the seller's outbox queue. */
@@ -275,6 +289,11 @@ public final class Checkout implements Saga {
     /** The leg as it is captured, which may be for less than the order has. */
     public Order.Leg sold(int leg) {
         return steps.sold(leg);
+    }
+
+    /** The card's part of {@link #sold}. */
+    public long soldCard(int leg) {
+        return steps.soldCard(leg);
     }
 
     /** Null unless its client has captured or canceled a single leg. */
@@ -407,23 +426,19 @@ public final class Checkout implements Saga {
     }
 
     void post(EntryKind kind, int leg, Step step, Context context) {
-        Order.Leg sold = sold(leg);
-        boolean isWhole = kind == EntryKind.SALE
-                || (step.withheld() == 0 && sold.funding().isEmpty());
-        Split split = isWhole ? sold.split() : Split.whole(sold.card() - step.withheld());
+        Funding sources = steps.soldFunding(leg);
+        boolean isWhole = kind == EntryKind.SALE || (step.withheld() == 0 && sources.isEmpty());
+        Split split = isWhole ? steps.soldSplit(leg) : Split.whole(soldCard(leg) - step.withheld());
         unposted++;
         Deferral deferral = kind == EntryKind.SALE ? order.deferral(leg) : null;
-        Funding funding = kind == EntryKind.SALE ? sold.funding() : Funding.NONE;
+        Funding funding = kind == EntryKind.SALE ? sources : Funding.NONE;
         Origin origin = Origin.UNKNOWN.at(gateway());
         context.post(
                 new Entry(
                         kind,
-                        sold.seller(),
-                        order.currency(),
+                        order.seller(leg), order.currencyText(),
                         split,
-                        id,
-                        "",
-                        step.operation(),
+                        keyText(), Text.EMPTY, step.operationText(),
                         deferral,
                         origin,
                         funding,
@@ -486,6 +501,13 @@ public final class Checkout implements Saga {
         return id;
     }
 
+    public Text keyText() {
+        if (idText == null) {
+            idText = Text.of(id);
+        }
+        return idText;
+    }
+
     @Override
     public int version() {
         return version;
@@ -511,7 +533,7 @@ public final class Checkout implements Saga {
     }
 
     public Requester requester() {
-        return requester;
+        return Requester.of(keyName.toString(), actor);
     }
 
     public CheckoutSteps steps() {

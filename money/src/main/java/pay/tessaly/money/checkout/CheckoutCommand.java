@@ -1,11 +1,14 @@
 package pay.tessaly.money.checkout;
 
+import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
@@ -45,30 +48,63 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /** Several captures of one checkout have succeeded. */
-    record Captured(String id, List<Outcome> legs) implements CheckoutCommand {
-        @Override
-        public void write(Encoder out) {
-            out.number(CAPTURED).text(id).list(legs, Captured::writeLeg);
+    /**
+     * Several captures of one checkout have succeeded.
+     *
+     * @param legs what {@link #writeLeg} wrote for each. Only forks of it are read
+     */
+    record Captured(String id, int count, Decoder legs) implements CheckoutCommand {
+        public Captured(String id, List<Outcome> legs) {
+            this(id, legs.size(), new Decoder(((Encodable) out -> legs.forEach(leg -> writeLeg(leg, out))).toBytes()));
         }
 
-        /** The same command, from legs that {@link #writeLeg} has written already. */
+        interface Visitor {
+            /** Returns whether that changed anything. */
+            boolean captured(Text seller, int attempt, Text operation);
+        }
+
+        @Override
+        public void write(Encoder out) {
+            legs.fork().copyRest(out.number(CAPTURED).text(id).number(count));
+        }
+
         public static Command of(String id, int count, Encoder legs) {
-            return out -> out.number(CAPTURED).text(id).number(count).raw(legs);
+            return new Captured(id, count, new Decoder(legs.array(), 0, legs.size()));
         }
 
         public static void writeLeg(Outcome leg, Encoder out) {
             out.text(leg.ref().part()).number(leg.ref().attempt()).text(leg.operation());
         }
 
+        /** Returns whether any of them changed anything. */
+        boolean visit(Visitor each) {
+            boolean changed = false;
+            Decoder in = legs.fork();
+            for (int leg = 0; leg < count; leg++) {
+                changed |= each.captured(in.slice(), in.count(), in.slice());
+            }
+            return changed;
+        }
+
+        OperationRef ref(Text seller, int attempt) {
+            return new OperationRef(OperationRef.Kind.CAPTURE, id, seller.toString(), attempt);
+        }
+
+        List<Outcome> outcomes() {
+            List<Outcome> all = new ArrayList<>();
+            visit((seller, attempt, operation) -> all.add(new Outcome(ref(seller, attempt), Outcome.Result.SUCCEEDED, operation.toString())));
+            return all;
+        }
+
         static Captured read(Decoder in) {
-            String id = in.text();
-            return new Captured(
-                    id,
-                    in.list(leg -> new Outcome(
-                            new OperationRef(OperationRef.Kind.CAPTURE, id, leg.text(), leg.count()),
-                            Outcome.Result.SUCCEEDED,
-                            leg.text())));
+            var captured = new Captured(in.text(), in.count(), in.take(in.remaining()));
+            // So that a malformed one fails here, and not when it is applied.
+            Decoder each = captured.legs.fork();
+            for (int leg = 0; leg < captured.count; leg++) {
+                each.skipText().count();
+                each.skipText();
+            }
+            return captured;
         }
     }
 

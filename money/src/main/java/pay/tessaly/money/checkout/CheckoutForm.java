@@ -7,21 +7,22 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.GatewaySet;
-import pay.tessaly.money.saga.Requester;
+import pay.tessaly.money.saga.Steps;
 
 /**
  * A checkout's binary form from level 0.5 on. It leaves out the id.
  *
  * <pre>
- * phase | flags | version | created | changed | key | tagged fields, if any | order | steps, behind their length
+ * phase | flags | version | created | changed | tagged fields, if any | key | order, behind its length | steps
  * </pre>
  *
- * What a wait or a scan asks about comes first, and each later part can be passed over or copied without making an object. The
- * order never changes. Whatever the usual completed checkout lacks is a tagged field, and so is all that is added from now on.
+ * What a wait or a scan asks about comes first, and the last three parts are read as one copy of their bytes, of
+ * which they are views. The key and the order never change. Whatever the usual completed checkout lacks is a tagged field, and so is all that is added from now on.
  */
 final class CheckoutForm {
     /** The first byte is this plus the phase. That of {@link ReleasedCheckoutForm} is the length of an id, so at most 64. */
@@ -71,11 +72,10 @@ final class CheckoutForm {
                         | (steps.holdLacksTerms ? HOLD_LACKS_TERMS : 0))
                 .number(checkout.version)
                 .number(checkout.createdAtMs)
-                .number(checkout.changedAtMs - checkout.createdAtMs)
-                .text(checkout.requester().key());
+                .number(checkout.changedAtMs - checkout.createdAtMs);
         TaggedFields.writeIfAny(out)
                 .number(GATEWAY, steps.gateway.number())
-                .text(ACTOR, checkout.requester().actor())
+                .text(ACTOR, checkout.actor)
                 .number(REASON, steps.reason.ordinal())
                 .number(UNPOSTED, checkout.unposted)
                 .number(DEADLINE, deadlineMoved ? checkout.deadlineMs - checkout.createdAtMs : 0)
@@ -85,8 +85,9 @@ final class CheckoutForm {
                 .nested(RETURNS, checkout.returns.isEmpty() ? null : checkout.returns)
                 .nested(ABANDONED, steps.abandoned.isEmpty() ? null : steps.abandoned)
                 .end();
-        checkout.order().write(out);
-        out.nested(steps);
+        checkout.keyName.write(out);
+        checkout.order().writeNested(out);
+        steps.all.writePairs(checkout.createdAtMs, out);
     }
 
     static Checkout read(String id, Decoder in) {
@@ -98,11 +99,16 @@ final class CheckoutForm {
         int version = in.count();
         long createdAtMs = in.number();
         long changedAtMs = createdAtMs + in.number();
-        String key = in.text();
         TaggedFields fields = TaggedFields.readIfAny(in, LAST_TAG);
-        Order order = Order.read(in);
-        var steps = new CheckoutSteps(id, order, GatewayNumber.of(fields.count(GATEWAY)), in.bytes());
-        Checkout checkout = new Checkout(id, order, Requester.of(key, fields.text(ACTOR)), steps, createdAtMs);
+        Decoder copied = in.fork();
+        Decoder ofOrder = in.skipText().nested();
+        int orderEnd = copied.remaining() - in.remaining();
+        int orderAt = orderEnd - ofOrder.remaining();
+        var all = new Steps(CheckoutSteps.countFor(Order.legCountOf(ofOrder)), createdAtMs);
+        byte[] bytes = all.readPairs(in, copied);
+        var order = new Order(bytes, orderAt, orderEnd);
+        var steps = new CheckoutSteps(id, order, GatewayNumber.of(fields.count(GATEWAY)), all);
+        Checkout checkout = new Checkout(id, order, Text.at(bytes, 0), fields.text(ACTOR), steps, createdAtMs);
         checkout.phase = phase;
         checkout.version = version;
         checkout.changedAtMs = changedAtMs;

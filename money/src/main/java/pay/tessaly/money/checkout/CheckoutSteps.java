@@ -4,11 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Locale;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encodable;
-import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -17,15 +14,13 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Steps;
 
 /** The gateway operations of one checkout, and the call that each stands for. A void has no leg, nor has the hold. */
-public final class CheckoutSteps implements Encodable {
+public final class CheckoutSteps {
     static final int NO_LEG = -1;
     private static final int STEPS_OF_THE_HOLD = 2;
     private static final int STEPS_OF_A_LEG = 2;
-
-    /** In the binary form, an empty id. */
-    private static final int NOT_PLAIN = 0;
 
     /** More than a lost cluster is likely to have spoiled. */
     public static final int VOID_KEYS_SKIPPED = 8;
@@ -38,10 +33,8 @@ public final class CheckoutSteps implements Encodable {
 
     GatewaySet abandoned = GatewaySet.NONE;
 
-    /** In the order of the binary form: the authorization, the void, then each leg's capture and reversal. Null while packed. */
-    private Step @Nullable [] all;
-
-    private byte @Nullable [] packed;
+    /** In the order of the binary form: the authorization, the void, then each leg's capture and reversal. */
+    final Steps all;
 
     /** The checkout's, kept here because the calls that undo it carry it. */
     Checkout.Reason reason = Checkout.Reason.NONE;
@@ -63,79 +56,51 @@ public final class CheckoutSteps implements Encodable {
     /** It began below V0_5, so its authorization has no {@link HoldTerms}, since a key keeps its request. */
     boolean holdLacksTerms;
 
-    CheckoutSteps(String checkout, Order order, GatewayNumber gateway, Supplier<Step> source) {
+    CheckoutSteps(String checkout, Order order, GatewayNumber gateway, Steps all) {
         this.checkout = checkout;
         this.order = order;
         this.gateway = gateway;
-        all = make(source);
+        this.all = all;
     }
 
-    /** Takes what {@link #write} wrote, and decodes it only when a step is asked for. */
-    CheckoutSteps(String checkout, Order order, GatewayNumber gateway, byte[] packed) {
-        this.checkout = checkout;
-        this.order = order;
-        this.gateway = gateway;
-        this.packed = packed;
-    }
-
-    private Step[] make(Supplier<Step> source) {
-        Step[] steps = new Step[STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * order.legCount()];
-        for (int i = 0; i < steps.length; i++) {
-            steps[i] = source.get();
-        }
-        return steps;
-    }
-
-    /** Keeps only the binary form, until a step is next asked for. Steps that were handed out before are then copies. */
-    void pack() {
-        if (packed == null) {
-            packed = toBytes();
-            all = null;
-        }
-    }
-
-    private Step[] all() {
-        if (all == null) {
-            all = unpack(new Decoder(requireNonNull(packed)));
-            packed = null;
-        }
-        return all;
-    }
-
-    private Step[] unpack(Decoder in) {
-        Step[] steps = new Step[STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * order.legCount()];
-        for (int at = 0; at < steps.length; at += 2) {
-            if (in.skipIf(NOT_PLAIN)) {
-                steps[at] = Step.read(in);
-                steps[at + 1] = Step.read(in);
-            } else {
-                steps[at] = in.remaining() == 0 ? new Step() : Step.succeededAs(in.text());
-                steps[at + 1] = new Step();
-            }
-        }
-        return steps;
+    static int countFor(int legs) {
+        return STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * legs;
     }
 
     public Step authorization() {
-        return all()[0];
+        return all.get(0);
     }
 
     public Step voiding() {
-        return all()[1];
+        return all.get(1);
     }
 
     public Step capture(int leg) {
-        return all()[STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg];
+        return all.get(STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg);
     }
 
     public Step reversal(int leg) {
-        return all()[STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg + 1];
+        return all.get(STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg + 1);
     }
 
     Order.Leg sold(int leg) {
         Order.Leg ordered = order.legs().get(leg);
         Split terms = perLeg == null ? null : perLeg.terms(leg);
         return terms == null ? ordered : ordered.reducedTo(terms);
+    }
+
+    // The parts of {@link #sold}, which decodes every leg.
+
+    long soldCard(int leg) {
+        return perLeg == null ? order.card(leg) : sold(leg).card();
+    }
+
+    Split soldSplit(int leg) {
+        return perLeg == null ? order.split(leg) : sold(leg).split();
+    }
+
+    Funding soldFunding(int leg) {
+        return perLeg == null ? order.funding(leg) : sold(leg).funding();
     }
 
     /** The void ends the challenge, or frees the hold if the shopper has passed meanwhile. */
@@ -157,7 +122,7 @@ public final class CheckoutSteps implements Encodable {
     public long uncaptured() {
         long left = order.cardTotal();
         for (int leg = 0; leg < order.legCount(); leg++) {
-            left -= capture(leg).hasSucceeded() ? sold(leg).card() : 0;
+            left -= capture(leg).hasSucceeded() ? soldCard(leg) : 0;
         }
         return left;
     }
@@ -172,12 +137,7 @@ public final class CheckoutSteps implements Encodable {
     }
 
     boolean anyOpen() {
-        for (Step step : all()) {
-            if (step.isOpen()) {
-                return true;
-            }
-        }
-        return false;
+        return all.anyOpen();
     }
 
     /** Null if the checkout has no such step. */
@@ -223,9 +183,8 @@ public final class CheckoutSteps implements Encodable {
 
     /** The call that a leg's first attempt makes on this hold, whether or not the step is open. */
     public GatewayCall firstCapture(int leg, String hold, long sinceMs) {
-        Order.Leg sold = order.legs().get(leg);
-        var ref = new OperationRef(Kind.CAPTURE, checkout, sold.seller(), 1);
-        return new GatewayCall(ref, gateway, sinceMs, sold.card(), order.currency(), hold, GatewayCall.PLAIN);
+        var ref = new OperationRef(Kind.CAPTURE, checkout, order.seller(leg).toString(), 1);
+        return new GatewayCall(ref, gateway, sinceMs, order.card(leg), order.currency(), hold, GatewayCall.PLAIN);
     }
 
     void forEachOpenCall(Consumer<GatewayCall> action) {
@@ -242,8 +201,8 @@ public final class CheckoutSteps implements Encodable {
         if (!step.isOpen() || challenge != null) {
             return;
         }
-        String seller = leg == NO_LEG ? "" : order.legs().get(leg).seller();
-        long amount = leg == NO_LEG ? order.cardTotal() : sold(leg).card();
+        String seller = leg == NO_LEG ? "" : order.seller(leg).toString();
+        long amount = leg == NO_LEG ? order.cardTotal() : soldCard(leg);
         String subject = kind == Kind.AUTHORIZATION
                 ? order.tokenAt(gateway)
                 : (kind == Kind.REVERSAL ? capture(leg) : authorization()).operation();
@@ -277,35 +236,4 @@ public final class CheckoutSteps implements Encodable {
         };
     }
 
-    /**
-     * The steps come in pairs: one that moves money, and the one that undoes it. A pair that succeeded at once and stands is
-     * just the gateway's id. Blank pairs at the end are left out.
-     */
-    @Override
-    public void write(Encoder out) {
-        if (packed != null) {
-            out.raw(packed, 0, packed.length);
-            return;
-        }
-        Step[] steps = all();
-        int end = steps.length;
-        while (end > 0 && steps[end - 2].isBlank() && steps[end - 1].isBlank()) {
-            end -= 2;
-        }
-        for (int at = 0; at < end; at += 2) {
-            if (steps[at].succeededAtOnce() && steps[at + 1].isBlank()) {
-                out.text(steps[at].operation());
-            } else {
-                steps[at].write(out.number(NOT_PLAIN));
-                steps[at + 1].write(out);
-            }
-        }
-    }
-
-    /** For {@link ReleasedCheckoutForm}. It leaves packed steps packed. */
-    void writeEach(Encoder out) {
-        for (Step step : packed == null ? all() : unpack(new Decoder(packed))) {
-            step.write(out);
-        }
-    }
 }

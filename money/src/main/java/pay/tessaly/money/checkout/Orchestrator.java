@@ -99,7 +99,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
                         ledgerShard, upTo, owed -> posted(owed, completedBy(owed) != null ? forSales : context));
                 yield Verdict.OK;
             }
-            case CheckoutCommand.Captured(String id, List<Outcome> legs) -> settle(id, legs, context);
+            case CheckoutCommand.Captured legs -> settle(legs, context);
             case CheckoutCommand.Signal signal ->
                 change(signal.id(), checkout -> signal(checkout, signal.action(), context), context);
             case CheckoutCommand.CaptureLeg(String id, String seller, LegTerms terms) ->
@@ -157,6 +157,24 @@ public final class Orchestrator implements SagaStateMachine, Part {
             refunding.settle(outcome, context);
         } else {
             settle(ref.owner(), List.of(outcome), context);
+        }
+        return Verdict.OK;
+    }
+
+    /** The ids go from the command's bytes to the checkout's, unless an outcome must first be judged. */
+    private Reply settle(CheckoutCommand.Captured legs, Context context) {
+        Checkout checkout = checkouts.findOpen(legs.id());
+        if (checkout == null || checkout.awaitsShopper() || checkout.heardDecline) {
+            return settle(legs.id(), legs.outcomes(), context);
+        }
+        if (legs.visit((seller, attempt, operation) -> {
+            boolean isNews = checkout.captured(seller, attempt, operation, context);
+            if (isNews && context.effects().areWanted()) {
+                context.effects().settled(legs.ref(seller, attempt));
+            }
+            return isNews;
+        })) {
+            changed(checkout, context);
         }
         return Verdict.OK;
     }
@@ -223,7 +241,6 @@ public final class Orchestrator implements SagaStateMachine, Part {
         if (legs != null) {
             legs.recordEnded(checkout, refundable.history());
         }
-        checkout.shrinkIfPosting();
         checkouts.changed(checkout, context.effects());
     }
 

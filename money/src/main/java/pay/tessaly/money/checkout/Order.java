@@ -3,6 +3,7 @@ package pay.tessaly.money.checkout;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
@@ -23,8 +25,8 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayNumber;
 
 /**
- * What a client asks for in a checkout, with defaults filled in. It keeps its binary form and decodes its texts on demand,
- * since most steps of a saga only carry them along.
+ * What a client asks for in a checkout, with defaults filled in. It is a view of its binary form, since most steps of a saga
+ * only carry it along. The calls about one leg make no object for the others, unlike {@link #legs}.
  */
 public final class Order implements Encodable {
     public static final int MAX_LEGS = 50;
@@ -70,21 +72,27 @@ public final class Order implements Encodable {
         }
     }
 
-    private record Details(
-            String shopper,
-            String currency,
-            String paymentMethod,
-            List<Leg> legs,
-            Metadata metadata,
-            List<@Nullable Deferral> deferrals,
-            @Nullable ThreeDSecure threeDSecure,
-            List<PaymentMethod> paymentMethods) {}
+    // The index has these words for each leg, and then the places of the metadata and of what follows the deferrals.
+    private static final int SELLER_AT = 0;
+    private static final int AMOUNT = 1;
+    private static final int FEE = 2;
+    private static final int TAX = 3;
+    private static final int DEFERRAL_AT = 4;
+    private static final int WORDS_OF_A_LEG = 5;
 
     private final byte[] bytes;
+    private final int from;
+    private final int to;
+    private final int legsAt;
     private final int timeoutS;
     private final int flags;
     private final int legCount;
-    private @Nullable Details details;
+
+    // Each is made when it is first needed.
+    private long @Nullable [] index;
+    private @Nullable String currency;
+    private @Nullable List<Leg> legs;
+    private @Nullable List<PaymentMethod> paymentMethods;
 
     public Order(
             String shopper,
@@ -93,19 +101,19 @@ public final class Order implements Encodable {
             int timeoutS,
             boolean manualCapture,
             List<Leg> legs) {
+        this(encode(new Encoder(256).text(shopper).text(currency).text(paymentMethod).number(timeoutS), manualCapture, legs));
+    }
+
+    private static Encoder encode(Encoder out, boolean manualCapture, List<Leg> legs) {
         boolean isFunded = anyIsFundedOrPlatform(legs);
-        this.timeoutS = timeoutS;
-        flags = (manualCapture ? MANUAL_CAPTURE : 0) | (isFunded ? HAS_FUNDING : 0);
-        legCount = legs.size();
-        Encoder out = new Encoder().text(shopper).text(currency).text(paymentMethod);
-        out.number(timeoutS).number(flags).number(legCount);
+        out.number((manualCapture ? MANUAL_CAPTURE : 0) | (isFunded ? HAS_FUNDING : 0)).number(legs.size());
         for (Leg leg : legs) {
             leg.split.write(out.text(leg.seller));
             if (isFunded) {
                 leg.funding.write(out);
             }
         }
-        bytes = out.toBytes();
+        return out;
     }
 
     private static boolean anyIsFundedOrPlatform(List<Leg> legs) {
@@ -117,17 +125,33 @@ public final class Order implements Encodable {
         return false;
     }
 
-    private Order(byte[] bytes, int timeoutS, int flags, int legCount) {
-        this.bytes = bytes;
-        this.timeoutS = timeoutS;
-        this.flags = flags;
-        this.legCount = legCount;
+    private Order(Encoder written) {
+        this(written.array(), 0, written.size());
     }
 
-    /** Passes over all that {@link #details} will read, so that nothing can fail later, and makes no text. */
+    /** For bytes that {@link #read} has checked at some time, and that never change. */
+    Order(byte[] bytes, int from, int to) {
+        this.bytes = bytes;
+        this.from = from;
+        this.to = to;
+        Decoder in = new Decoder(bytes, from, to);
+        timeoutS = in.skipText().skipText().skipText().count();
+        flags = in.count();
+        legsAt = to - in.remaining();
+        legCount = in.count();
+    }
+
+    /** Takes the whole of an order that has been checked. */
+    static int legCountOf(Decoder order) {
+        order.skipText().skipText().skipText().count();
+        order.count();
+        return order.count();
+    }
+
+    /** Checks all that a later call may read, so that none can fail, and makes no text. */
     public static Order read(Decoder in) {
         Decoder start = in.fork();
-        int timeoutS = in.skipText().skipText().skipText().count();
+        in.skipText().skipText().skipText().count();
         int flags = in.count();
         int legCount = in.count();
         for (int leg = 0; leg < legCount; leg++) {
@@ -148,18 +172,17 @@ public final class Order implements Encodable {
         if ((flags & HAS_FIELDS) != 0) {
             readMethods(in);
         }
-        return new Order(start.take(start.remaining() - in.remaining()).rest(), timeoutS, flags, legCount);
+        byte[] bytes = start.take(start.remaining() - in.remaining()).rest();
+return new Order(bytes, 0, bytes.length);
     }
 
     public Order with(Metadata metadata) {
         return metadata.isEmpty() ? this : with(HAS_METADATA, metadata);
     }
 
-    /** @param bySeller the legs that aren't payable at once */
-    public Order withDeferrals(Map<String, Deferral> bySeller) {
-        return bySeller.isEmpty()
-                ? this
-                : with(HAS_DEFERRALS, out -> legs().forEach(leg -> Deferral.writeIfAny(bySeller.get(leg.seller), out)));
+    /** @param byLeg null for each that is payable at once. It is empty if all are */
+    public Order withDeferrals(List<@Nullable Deferral> byLeg) {
+        return byLeg.isEmpty() ? this : with(HAS_DEFERRALS, out -> byLeg.forEach(each -> Deferral.writeIfAny(each, out)));
     }
 
     public Order with(ThreeDSecure allowed) {
@@ -173,7 +196,7 @@ public final class Order implements Encodable {
                 : with(
                         HAS_FIELDS,
                         out -> TaggedFields.write(out)
-                                .nested(PAYMENT_METHODS, to -> to.list(methods, PaymentMethod::write))
+                                .nested(PAYMENT_METHODS, list -> list.list(methods, PaymentMethod::write))
                                 .end());
     }
 
@@ -186,12 +209,12 @@ public final class Order implements Encodable {
     /** Sets a flag and adds its fields at the end. So the flags that have fields must be set from the lowest up. */
     private Order with(int flag, Encodable fields) {
         Invariant.check((flags & ~HAS_FUNDING) < flag, "an order's flags are set from the lowest up");
-        Decoder in = new Decoder(bytes);
+        Decoder in = at(from);
         in.skipText().skipText().skipText().count();
-        Encoder out = new Encoder().raw(bytes, 0, bytes.length - in.remaining());
+        Encoder out = new Encoder(to - from + 256).raw(bytes, from, placeOf(in) - from);
         in.copyRest(out.number(in.count() | flag));
         fields.write(out);
-        return new Order(out.toBytes(), timeoutS, flags | flag, legCount);
+        return new Order(out);
     }
 
     private boolean has(int flag) {
@@ -206,43 +229,51 @@ public final class Order implements Encodable {
         return (flags & ~MANUAL_CAPTURE) == 0 ? FeatureLevel.V0_2 : FeatureLevel.V0_3;
     }
 
-    private Details details() {
-        if (details == null) {
-            Decoder in = new Decoder(bytes);
-            String shopper = in.text();
-            String currency = in.text();
-            String paymentMethod = in.text();
-            List<Leg> legs = readLegs(in);
-            details = new Details(
-                    shopper,
-                    currency,
-                    paymentMethod,
-                    legs,
-                    has(HAS_METADATA) ? Metadata.read(in) : Metadata.NONE,
-                    has(HAS_DEFERRALS) ? readDeferrals(in) : List.of(),
-                    has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(in) : null,
-                    has(HAS_FIELDS) ? readMethods(in) : List.of());
+    private Decoder at(long place) {
+        return new Decoder(bytes, (int) place, to);
+    }
+
+    private int placeOf(Decoder in) {
+        return to - in.remaining();
+    }
+
+    private long word(int leg, int which) {
+        return (index == null ? makeIndex() : index)[WORDS_OF_A_LEG * leg + which];
+    }
+
+    private long[] makeIndex() {
+        int end = WORDS_OF_A_LEG * legCount;
+        long[] words = new long[end + 2];
+        Decoder in = at(legsAt);
+        in.count();
+        for (int at = 0; at < end; at += WORDS_OF_A_LEG) {
+            words[at + SELLER_AT] = placeOf(in);
+            words[at + AMOUNT] = in.skipText().number();
+            words[at + FEE] = in.number();
+            words[at + TAX] = in.number();
+            if (has(HAS_FUNDING)) {
+                Funding.skip(in);
+            }
         }
-        return details;
-    }
-
-    void forgetDetails() {
-        details = null;
-    }
-
-    private List<Leg> readLegs(Decoder atTimeout) {
-        atTimeout.count();
-        atTimeout.flag();
-        return atTimeout.list(
-                from -> new Leg(from.text(), Split.read(from), has(HAS_FUNDING) ? Funding.read(from) : Funding.NONE));
-    }
-
-    private List<@Nullable Deferral> readDeferrals(Decoder in) {
-        List<@Nullable Deferral> byLeg = new ArrayList<>(legCount);
-        for (int leg = 0; leg < legCount; leg++) {
-            byLeg.add(Deferral.readIfAny(in));
+        words[end] = placeOf(in);
+        if (has(HAS_METADATA)) {
+            Metadata.skip(in);
         }
-        return byLeg;
+        for (int at = 0; has(HAS_DEFERRALS) && at < end; at += WORDS_OF_A_LEG) {
+            words[at + DEFERRAL_AT] = placeOf(in);
+            in.number();
+        }
+        words[end + 1] = placeOf(in);
+        index = words;
+        return words;
+    }
+
+    private Decoder atMetadata() {
+        return at(word(legCount, 0));
+    }
+
+    private Decoder afterDeferrals() {
+        return at(word(legCount, 1));
     }
 
     private Map<String, @Nullable Deferral> deferralsBySeller() {
@@ -255,24 +286,55 @@ public final class Order implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.raw(bytes, 0, bytes.length);
+        out.raw(bytes, from, to - from);
+    }
+
+    /** As {@link Encoder#nested} would. */
+    void writeNested(Encoder out) {
+        write(out.number((long) to - from));
     }
 
     public String shopper() {
-        return details().shopper;
+        return shopperText().toString();
+    }
+
+    public Text shopperText() {
+        return Text.at(bytes, from);
     }
 
     public String currency() {
-        return details().currency;
+        if (currency == null) {
+            currency = currencyText().toString();
+        }
+        return currency;
+    }
+
+    public Text currencyText() {
+        return after(shopperText());
     }
 
     public String paymentMethod() {
-        return details().paymentMethod;
+        return paymentMethodText().toString();
+    }
+
+    public Text paymentMethodText() {
+        return after(currencyText());
+    }
+
+    private Text after(Text earlier) {
+        return Text.at(bytes, earlier.from() + earlier.length());
     }
 
     /** Empty for an order with a plain token. */
     public List<PaymentMethod> paymentMethods() {
-        return has(HAS_FIELDS) ? details().paymentMethods : List.of();
+        if (paymentMethods == null && has(HAS_FIELDS)) {
+            Decoder in = afterDeferrals();
+            if (has(HAS_THREE_D_SECURE)) {
+                in.skipText().count();
+            }
+            paymentMethods = readMethods(in);
+        }
+        return paymentMethods == null ? List.of() : paymentMethods;
     }
 
     public boolean mayFailOver() {
@@ -312,21 +374,40 @@ public final class Order implements Encodable {
     }
 
     public Metadata metadata() {
-        return has(HAS_METADATA) ? details().metadata : Metadata.NONE;
+        return has(HAS_METADATA) ? Metadata.read(atMetadata()) : Metadata.NONE;
     }
 
     /** Null if its shopper can't be challenged. */
     public @Nullable ThreeDSecure threeDSecure() {
-        return has(HAS_THREE_D_SECURE) ? details().threeDSecure : null;
+        return has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(afterDeferrals()) : null;
     }
 
     public List<Leg> legs() {
-        return details().legs;
+        if (legs == null) {
+            legs = at(legsAt).list(in -> new Leg(in.text(), Split.read(in), has(HAS_FUNDING) ? Funding.read(in) : Funding.NONE));
+        }
+        return legs;
+    }
+
+    public Text seller(int leg) {
+        return Text.at(bytes, (int) word(leg, SELLER_AT));
+    }
+
+    public Split split(int leg) {
+        return new Split(word(leg, AMOUNT), word(leg, FEE), word(leg, TAX));
+    }
+
+    public Funding funding(int leg) {
+        return has(HAS_FUNDING) ? legs().get(leg).funding : Funding.NONE;
+    }
+
+    public long card(int leg) {
+        return has(HAS_FUNDING) ? legs().get(leg).card() : word(leg, AMOUNT);
     }
 
     /** Null if the leg is payable as soon as it is sold. */
     public @Nullable Deferral deferral(int leg) {
-        return has(HAS_DEFERRALS) ? details().deferrals.get(leg) : null;
+        return has(HAS_DEFERRALS) ? Deferral.readIfAny(at(word(leg, DEFERRAL_AT))) : null;
     }
 
     /** Whether any leg has a source, or is the platform's. */
@@ -364,8 +445,8 @@ public final class Order implements Encodable {
     /** What is authorized. */
     public long cardTotal() {
         long total = 0;
-        for (Leg leg : legs()) {
-            total += leg.card();
+        for (int leg = 0; leg < legCount; leg++) {
+            total += card(leg);
         }
         return total;
     }
@@ -375,15 +456,23 @@ public final class Order implements Encodable {
      * platform's. An authorization's or a void's seller is empty, and decodes no leg.
      */
     public int legOf(String seller) {
+        return legOf(Text.of(seller));
+    }
+
+    int legOf(Text seller) {
         int leg = seller.isEmpty() ? -1 : legCount - 1;
-        while (leg >= 0 && !legs().get(leg).seller.equals(seller)) {
+        while (leg >= 0 && !seller(leg).equals(seller)) {
             leg--;
         }
-        return leg < 0 && has(HAS_FUNDING) && Party.isSeller(seller) ? legOf(Party.platform(seller)) : leg;
+        return leg < 0 && has(HAS_FUNDING) && Party.isSeller(seller.toString()) ? legOf(Party.platform(seller.toString())) : leg;
     }
 
     /** Equal but for the order of the legs. */
     public boolean meansSameAs(Order other) {
+        return Arrays.equals(bytes, from, to, other.bytes, other.from, other.to) || hasTermsOf(other);
+    }
+
+    private boolean hasTermsOf(Order other) {
         return shopper().equals(other.shopper())
                 && currency().equals(other.currency())
                 && paymentMethod().equals(other.paymentMethod())

@@ -2,11 +2,11 @@ package pay.tessaly.money.checkout;
 
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
 import pay.tessaly.money.saga.GatewayNumber;
-import pay.tessaly.money.saga.Requester;
-import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Steps;
 
 /** A checkout's binary form up to release 0.4, which never changes. Parts that few checkouts have follow only if their flag is set. */
 final class ReleasedCheckoutForm {
@@ -27,7 +27,7 @@ final class ReleasedCheckoutForm {
         CheckoutSteps steps = checkout.steps;
         long createdAtMs = checkout.createdAtMs;
         checkout.order().write(out);
-        steps.writeEach(out);
+        steps.all.writeEach(out);
         out.number(createdAtMs)
                 .choice(checkout.phase)
                 .choice(checkout.reason())
@@ -63,8 +63,8 @@ final class ReleasedCheckoutForm {
         Checkout checkout = new Checkout(
                 id,
                 order,
-                Requester.UNKNOWN,
-                new CheckoutSteps(id, order, GatewayNumber.BY_HASH, () -> Step.read(in)),
+                Text.EMPTY, "",
+                new CheckoutSteps(id, order, GatewayNumber.BY_HASH, Steps.readEach(CheckoutSteps.countFor(order.legCount()), in)),
                 in.number());
         checkout.hasReleasedForm = true;
         checkout.steps.holdLacksTerms = true;

@@ -140,21 +140,6 @@ public final class Entry implements Encodable {
             String transfer,
             String operation,
             @Nullable Note note) {
-        this(kind, seller, currency, split, checkout, transfer, operation, note, Origin.UNKNOWN, Funding.NONE, 0);
-    }
-
-    public Entry(
-            EntryKind kind,
-            String seller,
-            String currency,
-            Split split,
-            String checkout,
-            String transfer,
-            String operation,
-            @Nullable Note note,
-            Origin origin,
-            Funding funding,
-            long platformShare) {
         this(
                 kind,
                 Text.of(seller),
@@ -162,11 +147,7 @@ public final class Entry implements Encodable {
                 split,
                 Text.of(checkout),
                 Text.of(transfer),
-                Text.of(operation),
-                note,
-                origin,
-                funding,
-                platformShare);
+                Text.of(operation), note, Origin.UNKNOWN, Funding.NONE, 0);
     }
 
     private static int append(Text text, Encoder out) {

@@ -18,7 +18,7 @@ import pay.tessaly.base.ShardHistory;
 
 /**
  * The sagas of one kind on one shard: busy ones in memory, idle and final ones in the history. On a shard with many open, those
- * that wait for the gateway are packed into bytes: each is otherwise some fifty objects for the collector to copy.
+ * that wait for the gateway are packed into bytes: each is otherwise some ten objects for the collector to copy.
  */
 public final class Sagas<S extends Saga> implements Encodable {
     private static final int PACK_ABOVE = 256;
@@ -93,9 +93,8 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     /** It leaves out parked sagas, which have no call or entry under way. */
     public @Nullable S findOpen(String key) {
-        S saga = active.get(key);
-        Decoder bytes = saga == null ? packed.get(key) : null;
-        return bytes == null ? saga : reader.apply(key, bytes);
+        Decoder bytes = packed.get(key);
+        return bytes == null ? active.get(key) : reader.apply(key, bytes);
     }
 
     /** Null unless it is idle. It unpacks nothing, and reads the history only if something is parked. */
@@ -115,7 +114,7 @@ public final class Sagas<S extends Saga> implements Encodable {
     }
 
     private boolean isInMemory(String key) {
-        return active.containsKey(key) || packed.get(key) != null;
+        return active.containsKey(key) || packed.contains(key);
     }
 
     /** Without the parked ones. */
@@ -225,23 +224,16 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     /** Returns whether it was in memory. */
     private boolean evict(String key) {
-        int before = openCount();
-        if (active.remove(key) == null) {
-            packed.remove(key);
-        }
-        return openCount() < before;
+        return active.remove(key) != null || packed.remove(key);
     }
 
     /** Returns whether it was in memory already. */
     private boolean keep(S saga) {
         String key = saga.key();
-        int before = openCount();
-        if (saga.mayBePacked() && before > PACK_ABOVE && packed.put(key, saga.dueMs(), saga)) {
-            active.remove(key);
-        } else if (active.put(key, saga) == null) {
-            packed.remove(key);
+        if (saga.mayBePacked() && openCount() > PACK_ABOVE) {
+            return !packed.put(key, saga.dueMs(), saga) || active.remove(key) != null;
         }
-        return openCount() == before;
+        return active.put(key, saga) != null || packed.remove(key);
     }
 
     @Override
