@@ -3,6 +3,7 @@ package pay.tessaly.api;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import pay.tessaly.engine.shard.Ids;
 
 /**
  * Recognises a card number that was pasted by mistake. One number in ten has a valid check digit, so a number that stands
@@ -11,6 +12,8 @@ import java.util.stream.IntStream;
  */
 final class CardNumbers {
     private static final int MIN_DIGITS = 12;
+    private static final int MIN_DIGITS_IN_GROUPS = 14;
+    private static final int MAX_DIGITS = 19;
     private static final int DIGIT = 1;
     private static final int LETTER = 2;
     private static final int[] ASCII_SORTS =
@@ -66,7 +69,43 @@ final class CardNumbers {
         if (written.length() < MIN_DIGITS || !hasEnoughDigits(written)) {
             return false;
         }
-        String text = plain(written);
+        String text = Ids.isValid(written) ? written : plain(written);
+        return hasCheckDigit(text) && search(text, isToken);
+    }
+
+    /** Whether any digits that {@link #search} could take for a number end in their check digit. It spares most UUIDs the patterns. */
+    static boolean hasCheckDigit(String text) {
+        for (int from = 0; from <= text.length() - MIN_DIGITS; from++) {
+            if (isDigitAt(text, from) && !isDigitAt(text, from - 1) && hasCheckDigit(text, from)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasCheckDigit(String text, int from) {
+        StringBuilder digits = new StringBuilder(MAX_DIGITS);
+        for (int at = from;
+                isDigitAt(text, at) && digits.length() < MAX_DIGITS;
+                at += isDigitAt(text, at + 1) ? 1 : 2) {
+            int count = digits.append(text.charAt(at)).length();
+            // An expiry may follow 15 or 16 digits at once.
+            boolean mayEnd = isDigitAt(text, at + 1)
+                    ? count == 15 || count == 16
+                    : count >= (at - from < count ? MIN_DIGITS : MIN_DIGITS_IN_GROUPS);
+            if (mayEnd && passesLuhn(digits)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isDigitAt(String text, int at) {
+        return at >= 0 && at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9';
+    }
+
+    /** @param text as {@link #plain} gives it */
+    static boolean search(String text, boolean isToken) {
         for (Matcher number = NUMBER.matcher(text); number.find(); ) {
             String before = text.substring(0, number.start());
             // A magnetic stripe has the holder's name next.
@@ -124,11 +163,15 @@ final class CardNumbers {
 
     private static boolean isCard(String number, Pattern issued) {
         String digits = number.replaceAll("[^0-9]", "");
+        return passesLuhn(digits) && issued.matcher(digits).matches();
+    }
+
+    private static boolean passesLuhn(CharSequence digits) {
         int luhnSum = 0;
         for (int i = 0; i < digits.length(); i++) {
             int value = (digits.charAt(digits.length() - 1 - i) - '0') << (i % 2);
             luhnSum += value / 10 + value % 10;
         }
-        return luhnSum % 10 == 0 && issued.matcher(digits).matches();
+        return luhnSum % 10 == 0;
     }
 }

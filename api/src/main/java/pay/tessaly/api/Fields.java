@@ -21,6 +21,9 @@ public final class Fields {
 
     private final JsonValue object;
 
+    /** A bit for each field's name. Most that are asked for are left out, and need no search. */
+    private final long nameBits;
+
     // Where it is in the body, which only an error needs spelled out.
     private final @Nullable Fields parent;
     private final String ownName;
@@ -34,11 +37,22 @@ public final class Fields {
         if (!object.is(Kind.OBJECT)) {
             throw Problem.invalid(place(), "must be a JSON object");
         }
+        long bits = 0;
         for (JsonValue field = object.first(); field != null; field = field.next()) {
+            bits |= bitOf(field.name());
             if (!known.contains(field.name())) {
                 throw Problem.unknown(nameOf(field.name()), "field");
             }
         }
+        nameBits = bits;
+    }
+
+    private static long bitOf(String name) {
+        return 1L << (name.hashCode() & (Long.SIZE - 1));
+    }
+
+    private JsonValue field(String name) {
+        return (nameBits & bitOf(name)) == 0 ? JsonValue.MISSING : object.field(name);
     }
 
     public static Fields parse(byte[] body, Set<String> known) {
@@ -63,24 +77,23 @@ public final class Fields {
     }
 
     public boolean has(String name) {
-        return !object.field(name).is(Kind.MISSING);
+        return !field(name).is(Kind.MISSING);
     }
 
     /** For an object whose names the client chooses. */
     public Set<String> namesIn(String name) {
-        return object.field(name).is(Kind.OBJECT)
-                ? new TreeSet<>(object.field(name).members().stream()
-                        .map(JsonValue::name)
-                        .toList())
+        return field(name).is(Kind.OBJECT)
+                ? new TreeSet<>(
+                        field(name).members().stream().map(JsonValue::name).toList())
                 : Set.of();
     }
 
     public boolean isEmptyList(String name) {
-        return object.field(name).is(Kind.ARRAY) && object.field(name).first() == null;
+        return field(name).is(Kind.ARRAY) && field(name).first() == null;
     }
 
     public String text(String name) {
-        JsonValue value = object.field(name);
+        JsonValue value = field(name);
         if (!value.is(Kind.STRING)) {
             throw invalid(name, value.is(Kind.MISSING) ? "is missing" : "must be a string");
         }
@@ -89,7 +102,7 @@ public final class Fields {
 
     /** False if it is left out. */
     public boolean flag(String name) {
-        JsonValue value = object.field(name);
+        JsonValue value = field(name);
         if (!value.is(Kind.TRUE) && !value.is(Kind.FALSE) && !value.is(Kind.MISSING)) {
             throw invalid(name, "must be true or false");
         }
@@ -110,11 +123,15 @@ public final class Fields {
     }
 
     public long whole(String name, long min, long max, long fallback) {
-        return has(name) ? whole(name, min, max) : fallback;
+        JsonValue value = field(name);
+        return value.is(Kind.MISSING) ? fallback : whole(name, value, min, max);
     }
 
     public long whole(String name, long min, long max) {
-        JsonValue value = object.field(name);
+        return whole(name, field(name), min, max);
+    }
+
+    private long whole(String name, JsonValue value, long min, long max) {
         long number = value.whole(Math.decrementExact(min));
         if (!value.is(Kind.NUMBER) || number < min || number > max) {
             throw invalid(name, "must be a whole number from " + min + " to " + max);
@@ -123,7 +140,7 @@ public final class Fields {
     }
 
     public Fields object(String name, Set<String> known) {
-        return new Fields(object.field(name), this, name, NOT_LISTED, known);
+        return new Fields(field(name), this, name, NOT_LISTED, known);
     }
 
     public List<Fields> objects(String name, int max, Set<String> known) {
@@ -148,14 +165,14 @@ public final class Fields {
 
     /** None unless it is a list. */
     private List<JsonValue> items(String name) {
-        JsonValue list = object.field(name);
+        JsonValue list = field(name);
         return list.is(Kind.ARRAY) ? list.members() : List.of();
     }
 
     /** An object whose values are all strings. */
     public Map<String, String> textsByName(String name, int max) {
-        List<JsonValue> pairs = object.field(name).members();
-        if (!object.field(name).is(Kind.OBJECT) || pairs.size() > max || !areStrings(pairs)) {
+        List<JsonValue> pairs = field(name).members();
+        if (!field(name).is(Kind.OBJECT) || pairs.size() > max || !areStrings(pairs)) {
             throw invalid(name, "must be an object of at most " + max + " strings");
         }
         Map<String, String> texts = new LinkedHashMap<>();

@@ -96,7 +96,12 @@ public final class Valid {
     }
 
     private static boolean isUnicode(String text) {
-        return text.equals(new String(text.getBytes(UTF_8), UTF_8));
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isSurrogate(text.charAt(i))) {
+                return text.equals(new String(text.getBytes(UTF_8), UTF_8));
+            }
+        }
+        return true;
     }
 
     public static String paymentMethod(String field, String text) {

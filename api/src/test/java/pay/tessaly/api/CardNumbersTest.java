@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
@@ -218,6 +219,27 @@ class CardNumbersTest {
         assertThat(Stream.generate(() -> digit.matcher(form).replaceAll(_ -> Integer.toString(random.nextInt(10))))
                         .limit(5000))
                 .noneMatch(CardNumbers::occursIn);
+    }
+
+    @Test
+    void theQuickCheckPassesAllThatThePatternsFind() {
+        Random random = new Random(1);
+        List<String> marks = List.of("", " ", "-", ".", "/", ",");
+        List<Integer> lengths = List.of(4, 4, 4, 4, 4, 4, 1, 2, 3, 5, 6, 12, 15, 16);
+        int found = 0;
+        for (int each = 0; each < 100_000; each++) {
+            StringBuilder text = new StringBuilder(random.nextBoolean() ? "card " : "");
+            String mark = marks.get(random.nextInt(marks.size()));
+            for (int groups = random.nextInt(1, 7); groups > 0; groups--) {
+                random.ints(lengths.get(random.nextInt(lengths.size())), 0, 10).forEach(text::append);
+                text.append(random.nextInt(9) == 0 ? marks.get(random.nextInt(marks.size())) : mark);
+            }
+            if (CardNumbers.search(text.toString(), random.nextBoolean())) {
+                found++;
+                assertThat(text.toString()).matches(CardNumbers::hasCheckDigit);
+            }
+        }
+        assertThat(found).isGreaterThan(1000);
     }
 
     @Test

@@ -64,7 +64,7 @@ public final class PackedMap {
         int slot = slotOf(key);
         int offset = arena.size();
         lastText.write(arena.fixed32(lastHash).fixed32(0));
-value.write(arena.number(rank));
+        value.write(arena.number(rank));
         arena.fixed32At(offset + Integer.BYTES, arena.size() - offset - HEADER_BYTES);
         boolean isNew = slots[slot] == 0;
         if (isNew) {
@@ -107,8 +107,8 @@ value.write(arena.number(rank));
     private int slotOf(String key) {
         if (key != lastKey) {
             lastKey = key;
-lastText = Text.of(key);
-lastHash = (int) ByteHash.of(lastText, 0) | 1;
+            lastText = Text.of(key);
+            lastHash = (int) ByteHash.of(lastText, 0) | 1;
             int slot = homeOf(lastHash);
             while (slots[slot] != 0 && !hasLastKey(slots[slot])) {
                 slot = (slot + 1) & (slots.length - 1);
@@ -141,9 +141,9 @@ lastHash = (int) ByteHash.of(lastText, 0) | 1;
     public List<Entry> entries() {
         List<Entry> entries = new ArrayList<>(size());
         forEachRecord(in -> {
-entries.add(new Entry(in.text(), in));
-in.number();
-});
+            entries.add(new Entry(in.text(), in));
+            in.number();
+        });
         return entries;
     }
 

@@ -23,7 +23,9 @@ public record Text(byte[] bytes, int from, int length) implements Encodable {
 
     /** The one whose binary form starts here, in bytes that have been checked. */
     public static Text at(byte[] bytes, int offset) {
-        return bytes[offset] >= 0 ? new Text(bytes, offset + 1, bytes[offset]) : new Decoder(bytes, offset, bytes.length).slice();
+        return bytes[offset] >= 0
+                ? new Text(bytes, offset + 1, bytes[offset])
+                : new Decoder(bytes, offset, bytes.length).slice();
     }
 
     public boolean isEmpty() {

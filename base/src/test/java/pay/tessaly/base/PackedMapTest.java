@@ -49,10 +49,13 @@ class PackedMapTest {
     /** Among this many random keys, about twenty pairs share a hash. */
     @Test
     void keepsKeysWithOneHashApart() {
-        List<String> keys = new Random(1).longs(300_000).mapToObj(Long::toString).toList();
+        List<String> keys =
+                new Random(1).longs(300_000).mapToObj(Long::toString).toList();
         PackedMap map = new PackedMap();
-        assertThat(keys.stream().filter(key -> !map.put(key, 0, out -> out.text(key)))).isEmpty();
-        assertThat(keys.stream().filter(key -> !(map.get(key).text().equals(key) && map.remove(key)))).isEmpty();
+        assertThat(keys.stream().filter(key -> !map.put(key, 0, out -> out.text(key))))
+                .isEmpty();
+        assertThat(keys.stream().filter(key -> !(map.get(key).text().equals(key) && map.remove(key))))
+                .isEmpty();
         assertThat(map.size()).isZero();
     }
 }

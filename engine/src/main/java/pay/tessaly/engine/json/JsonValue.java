@@ -21,7 +21,7 @@ public final class JsonValue {
         MISSING
     }
 
-    private static final JsonValue MISSING = new JsonValue(Kind.MISSING, "", new byte[0], 0);
+    public static final JsonValue MISSING = new JsonValue(Kind.MISSING, "", new byte[0], 0);
     private static final int MAX_SAFE_DIGITS = 18;
 
     private final Kind kind;

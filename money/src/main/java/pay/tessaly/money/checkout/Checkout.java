@@ -79,7 +79,7 @@ public final class Checkout implements Saga {
     }
 
     private final String id;
-private @Nullable Text idText;
+    private @Nullable Text idText;
     private final Order order;
     final Text keyName;
     final String actor;
@@ -119,15 +119,17 @@ private @Nullable Text idText;
         this.id = id;
         this.order = order;
         this.keyName = keyName;
-this.actor = actor;
+        this.actor = actor;
         this.steps = steps;
         this.createdAtMs = createdAtMs;
     }
 
     static Checkout start(String id, Order order, Origin asked, Context context) {
         Origin origin = asked.readableAt(context.level());
-        var steps = new CheckoutSteps(id, order, origin.gateway(), new Steps(CheckoutSteps.countFor(order.legCount()), context.nowMs()));
-        Checkout checkout = new Checkout(id, order, Text.of(origin.requester().key()), origin.requester().actor(), steps, context.nowMs());
+        var steps = new CheckoutSteps(
+                id, order, origin.gateway(), new Steps(CheckoutSteps.countFor(order.legCount()), context.nowMs()));
+        Checkout checkout = new Checkout(
+                id, order, Text.of(origin.requester().key()), origin.requester().actor(), steps, context.nowMs());
         checkout.hasReleasedForm = !context.level().atLeast(FeatureLevel.V0_5);
         steps.holdLacksTerms = checkout.hasReleasedForm;
         checkout.changedAtMs = context.nowMs();
@@ -231,7 +233,8 @@ this.actor = actor;
     /** Like {@link #settle}, for a capture that has succeeded. */
     boolean captured(Text seller, int attempt, Text operation, Context context) {
         int leg = order.legOf(seller);
-        boolean isNews = leg != NO_LEG && steps.capture(leg).settle(attempt, Outcome.Result.SUCCEEDED, operation, Text.EMPTY, context.nowMs());
+        boolean isNews = leg != NO_LEG
+                && steps.capture(leg).settle(attempt, Outcome.Result.SUCCEEDED, operation, Text.EMPTY, context.nowMs());
         if (isNews) {
             follow(Kind.CAPTURE, leg, context);
         }
@@ -436,9 +439,12 @@ this.actor = actor;
         context.post(
                 new Entry(
                         kind,
-                        order.seller(leg), order.currencyText(),
+                        order.seller(leg),
+                        order.currencyText(),
                         split,
-                        keyText(), Text.EMPTY, step.operationText(),
+                        keyText(),
+                        Text.EMPTY,
+                        step.operationText(),
                         deferral,
                         origin,
                         funding,

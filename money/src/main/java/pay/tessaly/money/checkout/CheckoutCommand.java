@@ -92,7 +92,8 @@ public sealed interface CheckoutCommand extends Command {
 
         List<Outcome> outcomes() {
             List<Outcome> all = new ArrayList<>();
-            visit((seller, attempt, operation) -> all.add(new Outcome(ref(seller, attempt), Outcome.Result.SUCCEEDED, operation.toString())));
+            visit((seller, attempt, operation) ->
+                    all.add(new Outcome(ref(seller, attempt), Outcome.Result.SUCCEEDED, operation.toString())));
             return all;
         }
 

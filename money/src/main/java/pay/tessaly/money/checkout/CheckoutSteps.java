@@ -235,5 +235,4 @@ public final class CheckoutSteps {
             case REFUND, PAYOUT -> GatewayCall.PLAIN;
         };
     }
-
 }

@@ -2,7 +2,6 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -101,12 +100,20 @@ public final class Order implements Encodable {
             int timeoutS,
             boolean manualCapture,
             List<Leg> legs) {
-        this(encode(new Encoder(256).text(shopper).text(currency).text(paymentMethod).number(timeoutS), manualCapture, legs));
+        this(encode(
+                new Encoder(256)
+                        .text(shopper)
+                        .text(currency)
+                        .text(paymentMethod)
+                        .number(timeoutS),
+                manualCapture,
+                legs));
     }
 
     private static Encoder encode(Encoder out, boolean manualCapture, List<Leg> legs) {
         boolean isFunded = anyIsFundedOrPlatform(legs);
-        out.number((manualCapture ? MANUAL_CAPTURE : 0) | (isFunded ? HAS_FUNDING : 0)).number(legs.size());
+        out.number((manualCapture ? MANUAL_CAPTURE : 0) | (isFunded ? HAS_FUNDING : 0))
+                .number(legs.size());
         for (Leg leg : legs) {
             leg.split.write(out.text(leg.seller));
             if (isFunded) {
@@ -173,7 +180,7 @@ public final class Order implements Encodable {
             readMethods(in);
         }
         byte[] bytes = start.take(start.remaining() - in.remaining()).rest();
-return new Order(bytes, 0, bytes.length);
+        return new Order(bytes, 0, bytes.length);
     }
 
     public Order with(Metadata metadata) {
@@ -182,7 +189,9 @@ return new Order(bytes, 0, bytes.length);
 
     /** @param byLeg null for each that is payable at once. It is empty if all are */
     public Order withDeferrals(List<@Nullable Deferral> byLeg) {
-        return byLeg.isEmpty() ? this : with(HAS_DEFERRALS, out -> byLeg.forEach(each -> Deferral.writeIfAny(each, out)));
+        return byLeg.isEmpty()
+                ? this
+                : with(HAS_DEFERRALS, out -> byLeg.forEach(each -> Deferral.writeIfAny(each, out)));
     }
 
     public Order with(ThreeDSecure allowed) {
@@ -384,7 +393,8 @@ return new Order(bytes, 0, bytes.length);
 
     public List<Leg> legs() {
         if (legs == null) {
-            legs = at(legsAt).list(in -> new Leg(in.text(), Split.read(in), has(HAS_FUNDING) ? Funding.read(in) : Funding.NONE));
+            legs = at(legsAt)
+                    .list(in -> new Leg(in.text(), Split.read(in), has(HAS_FUNDING) ? Funding.read(in) : Funding.NONE));
         }
         return legs;
     }
@@ -464,7 +474,9 @@ return new Order(bytes, 0, bytes.length);
         while (leg >= 0 && !seller(leg).equals(seller)) {
             leg--;
         }
-        return leg < 0 && has(HAS_FUNDING) && Party.isSeller(seller.toString()) ? legOf(Party.platform(seller.toString())) : leg;
+        return leg < 0 && has(HAS_FUNDING) && Party.isSeller(seller.toString())
+                ? legOf(Party.platform(seller.toString()))
+                : leg;
     }
 
     /** Equal but for the order of the legs. */

@@ -63,8 +63,10 @@ final class ReleasedCheckoutForm {
         Checkout checkout = new Checkout(
                 id,
                 order,
-                Text.EMPTY, "",
-                new CheckoutSteps(id, order, GatewayNumber.BY_HASH, Steps.readEach(CheckoutSteps.countFor(order.legCount()), in)),
+                Text.EMPTY,
+                "",
+                new CheckoutSteps(
+                        id, order, GatewayNumber.BY_HASH, Steps.readEach(CheckoutSteps.countFor(order.legCount()), in)),
                 in.number());
         checkout.hasReleasedForm = true;
         checkout.steps.holdLacksTerms = true;

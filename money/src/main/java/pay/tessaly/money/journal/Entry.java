@@ -147,7 +147,11 @@ public final class Entry implements Encodable {
                 split,
                 Text.of(checkout),
                 Text.of(transfer),
-                Text.of(operation), note, Origin.UNKNOWN, Funding.NONE, 0);
+                Text.of(operation),
+                note,
+                Origin.UNKNOWN,
+                Funding.NONE,
+                0);
     }
 
     private static int append(Text text, Encoder out) {

@@ -77,7 +77,12 @@ public final class Step implements Encodable {
 
     /** Returns false, and changes nothing, for an outcome that is repeated or belongs to an earlier attempt. */
     public boolean settle(Outcome outcome, long nowMs) {
-        return settle(outcome.ref().attempt(), outcome.result(), Text.of(outcome.operation()), Text.of(outcome.declineCode()), nowMs);
+        return settle(
+                outcome.ref().attempt(),
+                outcome.result(),
+                Text.of(outcome.operation()),
+                Text.of(outcome.declineCode()),
+                nowMs);
     }
 
     /** The same, from an outcome's parts. */
@@ -85,7 +90,11 @@ public final class Step implements Encodable {
         if (!awaits(attempt)) {
             return false;
         }
-        all.set(at, result == Outcome.Result.SUCCEEDED ? Steps.SUCCEEDED : Steps.DECLINED, attempt, all.keep(operation));
+        all.set(
+                at,
+                result == Outcome.Result.SUCCEEDED ? Steps.SUCCEEDED : Steps.DECLINED,
+                attempt,
+                all.keep(operation));
         all.setExtra(at, Steps.DECLINE_CODE, all.keep(declineCode));
         if (result == Outcome.Result.KEY_DEAD) {
             open(nowMs);

@@ -94,7 +94,8 @@ public final class Steps {
     }
 
     void set(int step, int state, int attempt, int placeOfOperation) {
-        words[step] = ((long) placeOfOperation << Integer.SIZE) | Integer.toUnsignedLong((attempt << ATTEMPT_SHIFT) | state);
+        words[step] =
+                ((long) placeOfOperation << Integer.SIZE) | Integer.toUnsignedLong((attempt << ATTEMPT_SHIFT) | state);
     }
 
     long extra(int step, int which) {
@@ -132,7 +133,9 @@ public final class Steps {
         if (place == 0) {
             return Text.EMPTY;
         }
-        return place > 0 ? Text.at(stored, place) : Text.at(requireNonNull(added).array(), ~place);
+        return place > 0
+                ? Text.at(stored, place)
+                : Text.at(requireNonNull(added).array(), ~place);
     }
 
     void write(int step, Encoder out) {
