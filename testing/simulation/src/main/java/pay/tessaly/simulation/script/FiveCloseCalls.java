@@ -50,6 +50,7 @@ public final class FiveCloseCalls implements Scenario {
                 () -> laggingPeerSaysOut(cast),
                 () -> commitAheadOfTheLeadersDisk(cast),
                 () -> leaderKeepsOneFollower(cast),
+                () -> handOverInALease(cast),
                 () -> oneWitness(cast));
         world.time().any(scripts).run();
         stage.letThrough(_ -> true);
@@ -150,6 +151,23 @@ public final class FiveCloseCalls implements Scenario {
         stage.letThrough(message -> message.isAmong(cast.leader, cast.a) || message.isAmong(cast.b, cast.c, cast.d));
         stage.passMs(ELECTION_MS);
         world.time().count("leaders with one follower", 1);
+    }
+
+    /** A successor is asked to stop within the old lease. Its heir could be elected by two that have had no reason to count that. */
+    private void handOverInALease(Cast cast) {
+        stage.letThrough(message -> !message.involves(cast.leader) || message.isAmong(cast.leader, cast.a, cast.b));
+        stage.passMs(ELECTION_MS);
+        stage.next(message -> message.is(APPENDED, cast.b, cast.leader));
+        stage.passMs(10);
+
+        stage.letThrough(message -> !message.involves(cast.leader)
+                && !message.isBetween(cast.a, cast.b)
+                && message.kind() != (message.from() == cast.a ? PeerMessage.Kind.VOTED : PeerMessage.Kind.PRE_VOTE));
+        cast.leader.resetConnections();
+        cast.a.node().leave();
+        stage.passMs(ELECTION_MS);
+        restartOn(cast.a.disk(), cast.a);
+        world.time().count("hand-overs in a lease", 1);
     }
 
     /** Only one peer learns of a move. The old host could start again on a leader's offer that this peer had no part in. */

@@ -15,10 +15,10 @@ import pay.tessaly.simulation.world.World;
 
 /** Splits the only checkout shard under load, and strikes at the very moment that one step of that is taken. */
 public final class SplitAmbush implements Scenario {
-    private static final int PARENT = 1;
+    static final int PARENT = 1;
 
     /** After the directory, the parent and the one ledger shard. */
-    private static final int CHILD = 3;
+    static final int CHILD = 3;
 
     private enum Step {
         LISTED,

@@ -1,0 +1,5 @@
+# shellcheck shell=bash
+# What else waits for the lease of a leader that was deposed early.
+plant hand-over-within-lease five-close-calls replica/Voter 'group.earlierLeaseLeftMs() > 0' false
+plant split-within-lease split-in-a-lease split/SplitDuty 'stint.earlierLeaseLeftMs() > 0' false
+plant proof-from-election proof-after-lease gateway/InFlightCall 'dispatcher.leader().earlierLeaseLeftMs()' 0

@@ -1,0 +1,50 @@
+package pay.tessaly.simulation.split;
+
+import pay.tessaly.cluster.replica.Inspection;
+import pay.tessaly.money.saga.Ownership;
+import pay.tessaly.simulation.check.TrueOwners;
+import pay.tessaly.simulation.fault.FalseDeath;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+import java.util.function.Predicate;
+
+/**
+ * A parent's leader is deposed early, just as its child is ready for its ids. A child waits for no lease, so the successor must keep
+ * the ids until the old leader's has ended.
+ */
+public final class SplitInALease implements Scenario {
+    private static final long PATIENCE_MS = 20_000;
+
+    private final World world;
+
+    public SplitInALease(World world) {
+        this.world = world;
+    }
+
+    @Override
+    public void inspect() {
+        Splitter splitter = Splitter.onDemand(world);
+        splitter.askFor(2);
+        await(SplitAmbush.CHILD, Ownership::hasCaughtUp);
+        Machine deposed = world.machines().stream().filter(each -> each.leads(SplitAmbush.PARENT)).findFirst().orElseGet(world::anyMachine);
+        Runnable cure = FalseDeath.of(deposed, world);
+
+        await(SplitAmbush.PARENT, ownership -> ownership.lastHeir() == SplitAmbush.CHILD);
+        boolean isReplaced = world.machines().stream().anyMatch(each -> each != deposed && each.leads(SplitAmbush.PARENT));
+        Violation.unless(
+                !(isReplaced && deposed.inspect(SplitAmbush.PARENT) instanceof Inspection old && old.leasedForNewWork()),
+                "ids were given away within an earlier leader's lease");
+        cure.run();
+        splitter.await();
+    }
+
+    private void await(int shard, Predicate<Ownership> state) {
+        long deadlineMs = world.time().nowMs() + PATIENCE_MS;
+        while (!TrueOwners.anyReplica(world, shard, state)) {
+            Violation.unless(world.time().nowMs() < deadlineMs, "the split stands still: %s", world);
+            world.time().passMs(1);
+        }
+    }
+}
