@@ -11,6 +11,7 @@ COPY licenses licenses
 COPY scripts scripts
 COPY workloads workloads
 ENV PATH=/opt/tessaly-pay:$PATH
+RUN tpay train
 USER 10001
 WORKDIR /var/lib/tpay
 VOLUME /var/lib/tpay

@@ -51,7 +51,7 @@ POM
 # A node makes the document from its routes, and serves it before it has a cluster.
 write_openapi() {
   local secret=only-for-openapi address=127.$((RANDOM % 250 + 1)).$((RANDOM % 250)).1:29999
-  TPAY_LIB=$TPAY_LIB TPAY_JAVA_OPTS=-XX:-AlwaysPreTouch TPAY_ADMIN_KEY=$secret TPAY_CLUSTER_SECRET=$secret \
+  TPAY_LIB=$TPAY_LIB TPAY_REHEARSAL=off TPAY_JAVA_OPTS=-XX:-AlwaysPreTouch TPAY_ADMIN_KEY=$secret TPAY_CLUSTER_SECRET=$secret \
     TPAY_GATEWAY_KEY=$secret TPAY_WEBHOOK_SECRET=whsec_AAAAAAAA "$root/tpay" node --name n --data "$stage/data" \
     --http "$address" --listen 127.0.0.1:0 --join 127.0.0.1:0 --gateway http://127.0.0.1:0 >"$stage/log" 2>&1 &
   node=$!

@@ -1,5 +1,6 @@
 <configuration>
   <appender name="stdout" class="ch.qos.logback.core.ConsoleAppender">
+    <filter class="pay.tessaly.cli.rehearsal.ScratchLogFilter"/>
     <encoder class="net.logstash.logback.encoder.LoggingEventCompositeJsonEncoder">
       <providers>
         <timestamp>

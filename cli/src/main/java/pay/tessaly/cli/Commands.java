@@ -32,10 +32,11 @@ import pay.tessaly.cli.payments.EventsCommand;
 import pay.tessaly.cli.payments.FundsCommands;
 import pay.tessaly.cli.payments.PayoutCommands;
 import pay.tessaly.cli.payments.WebhooksCommand;
+import pay.tessaly.cli.rehearsal.RehearsingNodeCommand;
+import pay.tessaly.cli.rehearsal.TrainCommand;
 import pay.tessaly.cli.sandbox.SandboxCommands;
 import pay.tessaly.gatewaysimulator.GatewayCommand;
 import pay.tessaly.load.LoadCommand;
-import pay.tessaly.node.NodeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help;
@@ -67,7 +68,8 @@ final class Commands {
                     VerifyCommand.class),
             new Group(
                     "Run a cluster",
-                    NodeCommand.class,
+                    RehearsingNodeCommand.class,
+                    TrainCommand.class,
                     InitCommand.class,
                     ClusterCommand.class,
                     ArchiveCommand.class,

@@ -34,6 +34,7 @@ record Tpay(Process process, Path log) implements AutoCloseable {
                 .redirectOutput(log.toFile());
         // A developer's own exports would point the commands at their cluster.
         builder.environment().keySet().removeAll(List.of("TPAY_URL", "TPAY_KEY", "TPAY_ADMIN_KEY"));
+        builder.environment().put("TPAY_REHEARSAL", "off");
         builder.environment().putAll(environment);
         return new Tpay(builder.start(), log);
     }

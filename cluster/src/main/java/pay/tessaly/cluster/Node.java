@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -43,6 +44,7 @@ import pay.tessaly.cluster.replica.ForcedStart;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LineageCheck;
 import pay.tessaly.cluster.replica.Replicas;
+import pay.tessaly.cluster.replica.WarmUp;
 import pay.tessaly.cluster.route.Inbox;
 import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Message;
@@ -73,6 +75,7 @@ public final class Node {
     private final List<HeartbeatBatcher> heartbeatBatchers = new ArrayList<>();
     private final List<Replicas> replicas = new ArrayList<>();
     private final Departure departure = new Departure();
+    private final WarmUp warmUp = new WarmUp();
     private final Storage storage;
     private final SegmentReader segments;
     private final LineageCheck lineage;
@@ -116,7 +119,7 @@ public final class Node {
         slowness = new SlownessChecks(host, self.zone(), view.health());
         membership =
                 new Membership(reactors.getFirst(), config, host, clock, slowness, departure::hasBegun, this::place);
-        readiness = new Readiness(self, view, departure, host.loops().getFirst());
+        readiness = new Readiness(self, view, departure, warmUp, host.loops().getFirst());
         scatterGather = new ScatterGather(reactors.getFirst(), self.name());
         segments = new SegmentReader(host.archives(), view);
         storage = new Storage(
@@ -145,6 +148,7 @@ public final class Node {
                 all,
                 new Semaphore(MAX_IMPORTS),
                 departure,
+                warmUp,
                 lineage,
                 archiver);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
@@ -160,10 +164,21 @@ public final class Node {
         first.execute(() -> first.every(UPKEEP_MS, () -> {
             checkDisk();
             archive.tick();
+            warmUp.update(leadsPayments(), first.nowMs());
             if (clock.isConfirmed() && isFounded()) {
                 lastTime.saveIfDue(first.wallMs());
             }
         }));
+    }
+
+    private boolean leadsPayments() {
+        return view.replicas().values().stream().anyMatch(each -> each.leading() && each.shard() != Shard.DIRECTORY_ID);
+    }
+
+    /** For a host that warms the code up beside the node. It must stop when this is no longer under way, and end this when it has done. */
+    public WarmUp beginWarmUp() {
+        warmUp.begin(reactors.getFirst().loop().nowMs());
+        return warmUp;
     }
 
     private void checkDisk() {
@@ -298,6 +313,11 @@ public final class Node {
     /** The observer sees each message on its reactor, just before it is delivered. It must be set before {@link #start}. */
     public void observeMessages(Consumer<Message> observer) {
         messageObserver = observer;
+    }
+
+    /** Tells it the CPU time of its whole process, with the compilers. It must be set before {@link #start}. */
+    public void meterProcessBy(LongSupplier cpuUs) {
+        slowness.meterProcessBy(cpuUs);
     }
 
     /** Lets a test watch the shards' state machines. It must be set before {@link #start}. */

@@ -7,6 +7,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Departure;
+import pay.tessaly.cluster.replica.WarmUp;
 import pay.tessaly.cluster.route.View;
 
 /**
@@ -20,14 +21,16 @@ final class Readiness {
     private final Member self;
     private final View view;
     private final Departure departure;
+    private final WarmUp warmUp;
     private final Loop loop;
     private volatile long electionsEndMs = Long.MAX_VALUE;
     private volatile boolean caughtUp;
 
-    Readiness(Member self, View view, Departure departure, Loop loop) {
+    Readiness(Member self, View view, Departure departure, WarmUp warmUp, Loop loop) {
         this.self = self;
         this.view = view;
         this.departure = departure;
+        this.warmUp = warmUp;
         this.loop = loop;
     }
 
@@ -90,6 +93,6 @@ final class Readiness {
                 return "this node knows of no live leader of shard " + shard.id();
             }
         }
-        return "";
+        return warmUp.holdsBack() ? "this node is warming its code up, while its peers carry the load" : "";
     }
 }

@@ -7,7 +7,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
@@ -37,6 +39,8 @@ final class Dialer {
     /** It follows the last handshake, or a server that is always slower would never be reached. */
     private long handshakeMs;
 
+    private @Nullable DomainSocketAddress domainSocket;
+
     Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls, int timeoutMs) {
         this.timeoutMs = timeoutMs;
         handshakeMs = timeoutMs;
@@ -55,8 +59,17 @@ final class Dialer {
         failed.add(address);
     }
 
+    /** From now on it dials this, in plain text, whatever the origin is. */
+    void divertTo(DomainSocketAddress socket) {
+        domainSocket = socket;
+    }
+
     /** Calls one of the two back later, on the loop. */
     void dial(BiConsumer<Channel, InetAddress> onOpen, Consumer<Throwable> onFailure) {
+        if (domainSocket != null) {
+            connect(List.of(InetAddress.getLoopbackAddress()), onOpen, onFailure);
+            return;
+        }
         Promise<InetAddress[]> address = loop.newPromise();
         address.addListener(_ -> {
             if (address.isSuccess()) {
@@ -85,15 +98,7 @@ final class Dialer {
     private void connect(
             List<InetAddress> addresses, BiConsumer<Channel, InetAddress> onOpen, Consumer<Throwable> onFailure) {
         InetAddress address = addresses.getFirst();
-        ChannelFuture connecting = new Bootstrap()
-                .group(loop)
-                .channel(EpollSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
-                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, FrameWriter.WATER_MARK)
-                // Closing discards unsent bytes. Otherwise the kernel could deliver a failed call minutes later.
-                .option(ChannelOption.SO_LINGER, 0)
-                .handler(new ChannelInboundHandlerAdapter())
-                .connect(address, origin.port());
+        ChannelFuture connecting = open(address);
         Channel channel = connecting.channel();
         Consumer<Throwable> tryNext = cause -> {
             passOver(address);
@@ -113,6 +118,22 @@ final class Dialer {
                 shakeHands(channel, tls, () -> onOpen.accept(channel, address), tryNext);
             }
         });
+    }
+
+    private ChannelFuture open(InetAddress address) {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(loop)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, FrameWriter.WATER_MARK)
+                .handler(new ChannelInboundHandlerAdapter());
+        if (domainSocket != null) {
+            return bootstrap.channel(EpollDomainSocketChannel.class).connect(domainSocket);
+        }
+        return bootstrap
+                .channel(EpollSocketChannel.class)
+                // Closing discards unsent bytes. Otherwise the kernel could deliver a failed call minutes later.
+                .option(ChannelOption.SO_LINGER, 0)
+                .connect(address, origin.port());
     }
 
     private void shakeHands(Channel channel, SslContext context, Runnable onOpen, Consumer<Throwable> onFailure) {

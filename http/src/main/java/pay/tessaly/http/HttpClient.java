@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.URI;
@@ -109,6 +110,14 @@ public final class HttpClient implements AutoCloseable {
     /** An HTTP/1.1 client whose answers have no body, and whose requests may wait for a connection until their timeout. */
     public static HttpClient forNotices(EventLoop loop, URI base, Executor guard) {
         return new HttpClient(loop, base, null, Protocol.HTTP_1_1, guard, Purpose.NOTICES);
+    }
+
+    /** A client that can reach nothing but this Unix socket. */
+    public static HttpClient overDomainSocket(
+            EventLoop loop, DomainSocketAddress socket, Protocol protocol, Executor guard) {
+        var client = new HttpClient(loop, URI.create("http://localhost"), null, protocol, guard);
+        client.dialer.divertTo(socket);
+        return client;
     }
 
     /** Whether new HTTP/2 connections Huffman-code their headers. That saves a few bytes and costs CPU at both ends, so it is only for playing other clients. */

@@ -7,12 +7,15 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,7 +49,7 @@ public final class HttpServer implements AutoCloseable {
      */
     public static HttpServer start(
             EventLoopGroup group,
-            InetSocketAddress address,
+            SocketAddress address,
             @Nullable SslContext tls,
             Function<EventLoop, Handler> handlerForLoop) {
         return start(group, address, tls, handlerForLoop, _ -> BODY_BYTES_MAX);
@@ -55,7 +58,7 @@ public final class HttpServer implements AutoCloseable {
     /** @param bodyBytesMax the largest body for a request target, up to 64 MiB */
     public static HttpServer start(
             EventLoopGroup group,
-            InetSocketAddress address,
+            SocketAddress address,
             @Nullable SslContext tls,
             Function<EventLoop, Handler> handlerForLoop,
             ToIntFunction<String> bodyBytesMax) {
@@ -64,13 +67,13 @@ public final class HttpServer implements AutoCloseable {
 
     /** In plain text, and without HTTP/2. */
     public static HttpServer startHttp1(
-            EventLoopGroup group, InetSocketAddress address, Function<EventLoop, Handler> handlerForLoop) {
+            EventLoopGroup group, SocketAddress address, Function<EventLoop, Handler> handlerForLoop) {
         return bind(group, address, null, handlerForLoop, ServerLimits.standard(group, _ -> BODY_BYTES_MAX), false);
     }
 
     static HttpServer startWithLimits(
             EventLoopGroup group,
-            InetSocketAddress address,
+            SocketAddress address,
             @Nullable SslContext tls,
             Function<EventLoop, Handler> handlerForLoop,
             ServerLimits limits) {
@@ -79,7 +82,7 @@ public final class HttpServer implements AutoCloseable {
 
     private static HttpServer bind(
             EventLoopGroup group,
-            InetSocketAddress address,
+            SocketAddress address,
             @Nullable SslContext tls,
             Function<EventLoop, Handler> handlerForLoop,
             ServerLimits limits,
@@ -95,7 +98,10 @@ public final class HttpServer implements AutoCloseable {
         }
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
-                .channel(EpollServerSocketChannel.class)
+                .channel(
+                        address instanceof DomainSocketAddress
+                                ? EpollServerDomainSocketChannel.class
+                                : EpollServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, FrameWriter.WATER_MARK)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
@@ -109,7 +115,9 @@ public final class HttpServer implements AutoCloseable {
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             loops.values().forEach(ServerLoop::close);
-            String where = address.getHostString() + ":" + address.getPort();
+            String where = address instanceof InetSocketAddress inet
+                    ? inet.getHostString() + ":" + inet.getPort()
+                    : address.toString();
             throw new UncheckedIOException(
                     "Can't listen on " + where + ": " + bound.cause().getMessage(), new IOException(bound.cause()));
         }

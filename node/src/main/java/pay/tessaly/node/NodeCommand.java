@@ -1,8 +1,10 @@
 package pay.tessaly.node;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.Security;
@@ -11,12 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.console.SandboxRoutes;
-import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
@@ -40,17 +40,10 @@ import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Identity;
 import pay.tessaly.http.Protocol;
 import pay.tessaly.http.ReloadingSslContext;
-import pay.tessaly.http.Request;
-import pay.tessaly.http.Response;
-import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** Runs a {@link Server} on real sockets and files. */
-@Command(
-        name = "node",
-        description =
-                "Run one node of a cluster. Its secrets are TPAY_ADMIN_KEY, TPAY_CLUSTER_SECRET, TPAY_GATEWAY_KEY and TPAY_WEBHOOK_SECRET.")
-public final class NodeCommand implements Callable<Integer> {
+public abstract class NodeCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
     private static final long LEAVE_STEP_NS = 100_000_000;
     private static final int MAX_LEAVE_STEPS = 50;
@@ -76,6 +69,9 @@ public final class NodeCommand implements Callable<Integer> {
         Thread.currentThread().join();
         return 0;
     }
+
+    /** Called just before the node starts. It must return at once. */
+    protected abstract void warmUp(Node node);
 
     private record Running(Server server, HttpServer http) {}
 
@@ -116,13 +112,16 @@ public final class NodeCommand implements Callable<Integer> {
                         url -> loops.stream()
                                 .map(loop -> endpoint(loop, url, Protocol.HTTP_1_1))
                                 .toList()));
-        server.meters().reactors().getFirst().watch(new HeapMeters()::addTo);
+        server.meters().reactors().getFirst().watch(HeapMeters::addTo);
         watchExpiry(server, httpTls, "clients");
         watchExpiry(server, accepting, "nodes");
         acceptLossIfNamed(config.node().lossConsent(), host, server.node().view());
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
         HttpServer served = HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
+        var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        server.node().meterProcessBy(() -> system.getProcessCpuTime() / 1000);
+        warmUp(server.node());
         server.node().start();
         Scheduling.lowerCompilersOnceWarm();
         LOG.info(
@@ -165,18 +164,6 @@ public final class NodeCommand implements Callable<Integer> {
 
     private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url, Protocol protocol) {
         return new Connected(client(loop, url, protocol));
-    }
-
-    private record Connected(HttpClient client) implements Receiver, HttpGateway.Endpoint {
-        @Override
-        public void send(Request request, long timeoutMs, Consumer<Response> then) {
-            client.send(request, timeoutMs, then);
-        }
-
-        @Override
-        public void close() {
-            client.close();
-        }
     }
 
     private static void leave(Running running) {

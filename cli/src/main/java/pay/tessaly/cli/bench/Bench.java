@@ -112,6 +112,9 @@ record Bench(
                 if (conditions.topology().leadersNearClients()) {
                     conditions.topology().gatherLeaders(cluster);
                 }
+                if (!conditions.cold()) {
+                    WarmUp.awaitRehearsals(cluster);
+                }
                 path.warmUp();
                 report = play(cluster, secrets, usage, path, faults, instruments);
             }

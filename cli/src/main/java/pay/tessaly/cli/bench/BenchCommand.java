@@ -75,6 +75,11 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean gatewayHttp1;
 
     @Option(
+            names = "--cold",
+            description = "Start the load once the nodes are ready, without waiting for their rehearsals.")
+    private boolean cold;
+
+    @Option(
             names = "--ramp",
             description =
                     "Find the capacity: in place of the file's rates, warm up at a quarter of --base, and then rise to it.")
@@ -134,7 +139,10 @@ public final class BenchCommand implements Callable<Integer> {
                 tls,
                 archive || trailing || bucket != null ? new LocalCluster.Archiving(bucket, trailing) : null,
                 new Conditions(
-                        conditions.topology(nodes), conditions.slowNode(nodes, workload.durationS()), gatewayHttp1));
+                        conditions.topology(nodes),
+                        conditions.slowNode(nodes, workload.durationS()),
+                        gatewayHttp1,
+                        cold));
         if (json != null) {
             prepare("--json", json);
         }

@@ -12,8 +12,8 @@ import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalCluster.Extras;
 
 /** What a run's cluster has to cope with, beside its workload. */
-record Conditions(Topology topology, @Nullable SlowNode slow, boolean gatewayHttp1) {
-    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, false);
+record Conditions(Topology topology, @Nullable SlowNode slow, boolean gatewayHttp1, boolean cold) {
+    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, false, false);
 
     boolean needsRelays() {
         return topology.needsRelays() || (slow != null && slow.slowdown() instanceof Slowdown.Network);

@@ -26,6 +26,9 @@ import pay.tessaly.http.Trust;
 
 /** A simulated gateway and some nodes, each a process of its own that dies with this one. */
 public final class LocalCluster implements Closeable {
+    /** With the value {@code off}, a node doesn't rehearse. */
+    public static final String REHEARSAL_VARIABLE = "TPAY_REHEARSAL";
+
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_GRACE = Duration.ofSeconds(30);
     private static final int SEED_NODES = 3;
@@ -248,10 +251,11 @@ public final class LocalCluster implements Closeable {
         }
         CpuSet allCpus = spec.nodeCpus();
         if (allCpus == null) {
-            // Nodes that share a machine's CPUs share its memory too, so they take it only as they need it.
+            // Nodes that share a machine's CPUs share its memory too, so they take both only as they need them.
             String given =
                     environment.getOrDefault("TPAY_JAVA_OPTS", System.getenv().getOrDefault("TPAY_JAVA_OPTS", ""));
             environment.put("TPAY_JAVA_OPTS", "-XX:-AlwaysPreTouch " + given);
+            environment.putIfAbsent(REHEARSAL_VARIABLE, "off");
         }
         CpuSet cpus = allCpus == null ? null : allCpus.share(index, spec.shape().nodes());
         return new LocalNode(child(name, arguments, environment, cpus), url(ports.http(index)), data);

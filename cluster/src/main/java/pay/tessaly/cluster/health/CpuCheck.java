@@ -35,7 +35,7 @@ final class CpuCheck {
         this.health = health;
         check = new DelayCheck(
                 health,
-                "slow_cpu",
+                SlownessChecks.CPU,
                 MARGIN_MS,
                 GRACE_UPDATES,
                 "this node's CPU is slow: a reactor waits %d ms for it, and %d on its peers");
@@ -44,7 +44,9 @@ final class CpuCheck {
     void update(List<Delays> peers, long nowMs) {
         busyPerMille = probe.takeBusyPerMille();
         long measuredMs = probe.takeWaitMs();
-        long waitMs = !onProbation && isMerelyOverloaded(busyPerMille, peers) ? 0 : measuredMs;
+        // A cold node's reactors wait behind its own compiler, but the node gets its CPUs.
+        long gotPerMille = Math.max(busyPerMille, probe.takeProcessPerMille());
+        long waitMs = !onProbation && isMerelyOverloaded(gotPerMille, peers) ? 0 : measuredMs;
         long loadedMs = probe.takeLoadedWaitMs();
         loadedDelayMs = nowMs < keepResultUntilMs ? loadedMs : 0;
         if (peers.stream().anyMatch(peer -> peer.cpuMs() > MARGIN_MS)) {

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.health;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import pay.tessaly.cluster.host.Loop;
 
 /**
@@ -54,6 +55,10 @@ final class CpuProbe {
 
     /** Only the first loop uses it. */
     private long firstLoopLagMs;
+
+    private LongSupplier processCpuUs = () -> 0;
+    private long processReadMs;
+    private long processReadUs;
 
     CpuProbe(List<Loop> loops) {
         this.loops = loops;
@@ -124,6 +129,20 @@ final class CpuProbe {
     /** The share of the time since the last call that the reactors worked. */
     long takeBusyPerMille() {
         return busy.take();
+    }
+
+    void meterProcessBy(LongSupplier cpuUs) {
+        processCpuUs = cpuUs;
+        takeProcessPerMille();
+    }
+
+    /** The share of the reactors' CPUs that any thread of this process has had since the last call. */
+    long takeProcessPerMille() {
+        long sinceMs = processReadMs;
+        long beforeUs = processReadUs;
+        processReadMs = loops.getFirst().nowMs();
+        processReadUs = processCpuUs.getAsLong();
+        return (processReadUs - beforeUs) / Math.max(1, processReadMs - sinceMs) / loops.size();
     }
 
     /** The mean wait in the last load test. */

@@ -68,8 +68,15 @@ public final class OutlierDetector {
                 .findFirst();
     }
 
+    /** Nodes that are slow in any way count together, and so do those that are impaired. So at most half give their leaders up for slowness. */
     private static boolean isRare(String check, List<HealthReport> peers) {
-        long failing = 1 + peers.stream().filter(peer -> peer.fails(check)).count();
+        long failing = 1
+                + peers.stream()
+                        .filter(peer -> peer.fails(check)
+                                || (SlownessChecks.NAMES.contains(check)
+                                        && (peer.impaired()
+                                                || SlownessChecks.NAMES.stream().anyMatch(peer::fails))))
+                        .count();
         return 2 * failing <= 1 + peers.size();
     }
 }

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.health;
 
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 
@@ -10,6 +11,11 @@ import pay.tessaly.cluster.host.Loop;
  * as well without leaders, so a slow node doesn't get them back. No safety rests on it. It runs on reactor 0.
  */
 public final class SlownessChecks {
+    static final String CPU = "slow_cpu";
+    private static final String DISK = "slow_disk";
+    private static final String NETWORK = "slow_network";
+    static final List<String> NAMES = List.of(CPU, DISK, NETWORK);
+
     private static final long DISK_MARGIN_MS = 20;
     private static final long NETWORK_MARGIN_MS = 30;
 
@@ -33,14 +39,14 @@ public final class SlownessChecks {
         networkProbe = new NetworkProbe(zone);
         disk = new DelayCheck(
                 health,
-                "slow_disk",
+                DISK,
                 DISK_MARGIN_MS,
                 0,
                 "this node's disk is slow: a synced write takes %d ms, and %d on its peers");
         cpu = new CpuCheck(cpuProbe, health);
         network = new DelayCheck(
                 health,
-                "slow_network",
+                NETWORK,
                 NETWORK_MARGIN_MS,
                 0,
                 "this node's network is slow: it adds %d ms to a round trip, and %d on its peers");
@@ -49,6 +55,10 @@ public final class SlownessChecks {
     /** The log must be written through this. */
     public Executor logWriter() {
         return diskProbe;
+    }
+
+    public void meterProcessBy(LongSupplier cpuUs) {
+        cpuProbe.meterProcessBy(cpuUs);
     }
 
     public void start() {

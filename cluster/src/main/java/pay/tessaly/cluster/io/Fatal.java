@@ -17,12 +17,19 @@ public final class Fatal {
     public static void runOrHalt(Runnable task) {
         try {
             task.run();
-        } catch (Dismissal dismissal) {
-            LOG.error(dismissal.getMessage());
-            Runtime.getRuntime().halt(DISMISSED_EXIT_CODE);
         } catch (RuntimeException | Error failure) {
-            LOG.error("the node stops, and will recover from its disk and its peers when it is started again", failure);
-            Runtime.getRuntime().halt(EXIT_CODE);
+            ScratchThreads scratch = ScratchThreads.current();
+            if (scratch != null) {
+                scratch.uncaughtException(Thread.currentThread(), failure);
+            } else if (failure instanceof Dismissal) {
+                LOG.error(failure.getMessage());
+                Runtime.getRuntime().halt(DISMISSED_EXIT_CODE);
+            } else {
+                LOG.error(
+                        "the node stops, and will recover from its disk and its peers when it is started again",
+                        failure);
+                Runtime.getRuntime().halt(EXIT_CODE);
+            }
         }
     }
 }

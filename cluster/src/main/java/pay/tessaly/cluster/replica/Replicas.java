@@ -38,6 +38,7 @@ public final class Replicas {
             StateMachine.Factory stateMachines,
             Semaphore imports,
             Departure departure,
+            WarmUp warmUp,
             LineageCheck lineage,
             Archiver archiver) {}
 

@@ -189,7 +189,7 @@ final class Voter implements Consensus.Owner {
                 reactor.view().shortDisks().announce(shardId);
             }
         }
-        if (handOver.isUnwilling()) {
+        if (handOver.isUnwilling() || shared.warmUp().holdsBack()) {
             peers.broadcast(Kind.LEAVING, _ -> {});
         }
         if (reactor.view().health().isImpaired()) {
@@ -347,6 +347,7 @@ final class Voter implements Consensus.Owner {
 
     @Override
     public void apply(LogItem committed) {
+        shared.warmUp().onCommitted(committed.batch().length);
         replica.guarded(() -> {
             LazyApplier applier = requireNonNull(stateMachine);
             if (batcher != null) {

@@ -57,6 +57,16 @@ class OutlierDetectorTest {
     }
 
     @Test
+    void atMostHalfOfTheNodesGiveUpTheirLeadersForSlowness() {
+        health.fail("slow_cpu", "slow");
+        assertThat(isImpairedAfter(60_000, failing("slow_disk"), HEALTHY)).isFalse();
+        assertThat(isImpairedAfter(60_000, new HealthReport(true, List.of()), HEALTHY))
+                .isFalse();
+        assertThat(isImpairedAfter(CONFIRM_MS, failing("slow_disk"), HEALTHY, HEALTHY))
+                .isTrue();
+    }
+
+    @Test
     void eachRelapseDoublesTheWait() {
         for (long holdMs = MIN_HOLD_MS; holdMs <= OutlierDetector.MAX_HOLD_MS; holdMs *= 2) {
             health.fail("slow", "slow");

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.consensus;
 
-import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -45,9 +44,12 @@ public final class ProofAfterLease implements Scenario {
         // A read renews the lease.
         world.client().get(PAYOUT);
 
-        Machine deposed = world.machines().stream().filter(each -> each.leads(LEDGER)).findFirst().orElseThrow();
+        Machine deposed = world.machines().stream()
+                .filter(each -> each.leads(LEDGER))
+                .findFirst()
+                .orElseThrow();
         Runnable cure = FalseDeath.of(deposed, world);
-        while (deposed.inspect(LEDGER) instanceof Inspection replica && replica.leasedForNewWork()) {
+        while (FalseDeath.holdsLease(deposed, LEDGER)) {
             time.passMs(1);
         }
         long provableMs = time.nowMs() + UNTIL_VISIBLE_MS;
@@ -55,12 +57,18 @@ public final class ProofAfterLease implements Scenario {
         cure.run();
 
         String reference = world.placement().orElseThrow().clusterName() + ":p:a:p:1";
-        world.client().await("POST", "/v1/stuck-calls/settle", "{\"reference\": \"" + reference + "\", \"outcome\": \"failed\"}");
+        world.client()
+                .await(
+                        "POST",
+                        "/v1/stuck-calls/settle",
+                        "{\"reference\": \"" + reference + "\", \"outcome\": \"failed\"}");
         world.gateway().intercept(_ -> null);
         time.passMs(provableMs - 100 - time.nowMs());
-        Machine asked = world.machines().stream().filter(Machine::isUp).findFirst().orElseThrow();
+        Machine asked =
+                world.machines().stream().filter(Machine::isUp).findFirst().orElseThrow();
         String early = world.client().await(() -> asked, "GET", PAYOUT, "").text("status");
-        Violation.unless(early.equals("pending"), "a payout is %s while its old leader's request may still show", early);
+        Violation.unless(
+                early.equals("pending"), "a payout is %s while its old leader's request may still show", early);
         String status = world.client().get(PAYOUT + "?wait=9").path("status").asString();
         Violation.unless(status.equals("failed"), "the payout is %s", status);
     }

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.fault;
 
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
@@ -9,6 +10,11 @@ import pay.tessaly.simulation.world.World;
 /** A node's peers see its connections close, and hear no more of it. They elect at once, while it runs on with its leases. */
 public final class FalseDeath {
     private FalseDeath() {}
+
+    public static boolean holdsLease(Machine machine, int shard) {
+        Inspection replica = machine.inspect(shard);
+        return replica != null && replica.leasedForNewWork();
+    }
 
     /** Returns what ends it. */
     public static Runnable of(Machine victim, World world) {

@@ -1,6 +1,6 @@
 package pay.tessaly.simulation.split;
 
-import pay.tessaly.cluster.replica.Inspection;
+import java.util.function.Predicate;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.simulation.check.TrueOwners;
 import pay.tessaly.simulation.fault.FalseDeath;
@@ -8,7 +8,6 @@ import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
-import java.util.function.Predicate;
 
 /**
  * A parent's leader is deposed early, just as its child is ready for its ids. A child waits for no lease, so the successor must keep
@@ -28,13 +27,17 @@ public final class SplitInALease implements Scenario {
         Splitter splitter = Splitter.onDemand(world);
         splitter.askFor(2);
         await(SplitAmbush.CHILD, Ownership::hasCaughtUp);
-        Machine deposed = world.machines().stream().filter(each -> each.leads(SplitAmbush.PARENT)).findFirst().orElseGet(world::anyMachine);
+        Machine deposed = world.machines().stream()
+                .filter(each -> each.leads(SplitAmbush.PARENT))
+                .findFirst()
+                .orElseGet(world::anyMachine);
         Runnable cure = FalseDeath.of(deposed, world);
 
         await(SplitAmbush.PARENT, ownership -> ownership.lastHeir() == SplitAmbush.CHILD);
-        boolean isReplaced = world.machines().stream().anyMatch(each -> each != deposed && each.leads(SplitAmbush.PARENT));
+        boolean isReplaced =
+                world.machines().stream().anyMatch(each -> each != deposed && each.leads(SplitAmbush.PARENT));
         Violation.unless(
-                !(isReplaced && deposed.inspect(SplitAmbush.PARENT) instanceof Inspection old && old.leasedForNewWork()),
+                !(isReplaced && FalseDeath.holdsLease(deposed, SplitAmbush.PARENT)),
                 "ids were given away within an earlier leader's lease");
         cure.run();
         splitter.await();

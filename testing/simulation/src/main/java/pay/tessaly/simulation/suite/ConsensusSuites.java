@@ -11,13 +11,16 @@ import pay.tessaly.simulation.consensus.DeadPeer;
 import pay.tessaly.simulation.consensus.FalseAlarms;
 import pay.tessaly.simulation.consensus.OneFailing;
 import pay.tessaly.simulation.consensus.Overload;
+import pay.tessaly.simulation.consensus.ProofAfterLease;
 import pay.tessaly.simulation.consensus.SlowDisks;
 import pay.tessaly.simulation.consensus.TwoLost;
+import pay.tessaly.simulation.consensus.WarmingUp;
 import pay.tessaly.simulation.fault.LeaderBugs;
 import pay.tessaly.simulation.script.Absences;
 import pay.tessaly.simulation.script.CloseCalls;
 import pay.tessaly.simulation.script.CutMoves;
 import pay.tessaly.simulation.script.OldDisks;
+import pay.tessaly.simulation.split.SplitInALease;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
@@ -59,6 +62,24 @@ public final class ConsensusSuites {
                 new Listed(
                         new Suite("aged-calls", AgedCalls::shape, world -> payments(world, 150, new AgedCalls(world))),
                         4),
+                new Listed(
+                        new Suite(
+                                "proof-after-lease",
+                                time -> oneShard(threeNodes(time)),
+                                world -> List.of(new ProofAfterLease(world))),
+                        4),
+                new Listed(
+                        new Suite(
+                                "warming-up",
+                                time -> oneShard(threeNodes(time)),
+                                world -> List.of(new WarmingUp(world))),
+                        2),
+                new Listed(
+                        new Suite(
+                                "split-in-a-lease",
+                                time -> oneShard(threeNodes(time)),
+                                world -> List.of(new SplitInALease(world))),
+                        6),
                 new Listed(new Suite("dead-peer", ConsensusSuites::threeNodes, ConsensusSuites::deadPeer), 20),
                 new Listed(
                         new Suite(

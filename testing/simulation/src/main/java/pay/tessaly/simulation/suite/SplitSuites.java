@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.split.SplitInALease;
 import static pay.tessaly.simulation.suite.Suites.payments;
 import static pay.tessaly.simulation.suite.Suites.standard;
 
@@ -81,7 +80,6 @@ final class SplitSuites {
                                         .withFaultyMs(3500),
                                 world -> payments(world, 10, new SplitAmbush(world))),
                         6),
-                new Listed(new Suite("split-in-a-lease", time -> oneShard(time).withFaultyMs(1), world -> List.of(new SplitInALease(world))), 6),
                 new Listed(
                         new Suite(
                                 "split-story",

@@ -1,0 +1,51 @@
+package pay.tessaly.cli.rehearsal;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import pay.tessaly.cli.local.LocalCluster;
+import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.replica.WarmUp;
+import pay.tessaly.node.NodeCommand;
+import picocli.CommandLine.Command;
+
+/** Runs a node with a {@link Rehearsal} beside it. That needs the simulated gateway, which the node's own modules mustn't know. */
+@Command(
+        name = "node",
+        description =
+                "Run one node of a cluster. Its secrets are TPAY_ADMIN_KEY, TPAY_CLUSTER_SECRET, TPAY_GATEWAY_KEY and TPAY_WEBHOOK_SECRET.")
+public final class RehearsingNodeCommand extends NodeCommand {
+    /** The name of a thread that lives for as long as the rehearsal. */
+    public static final String THREAD = "warm-up";
+
+    @Override
+    protected void warmUp(Node node) {
+        String wish = System.getenv()
+                .getOrDefault(LocalCluster.REHEARSAL_VARIABLE, "")
+                .strip();
+        if (!List.of("", "on", "off").contains(wish)) {
+            throw new IllegalArgumentException(LocalCluster.REHEARSAL_VARIABLE + " must be on or off");
+        }
+        if (wish.equals("off") || !hasOptimizingCompiler() || !SpareRoom.hasHeap()) {
+            return;
+        }
+        WarmUp warmUp = node.beginWarmUp();
+        Thread.ofPlatform().name(THREAD).daemon().start(() -> {
+            try {
+                var room = new SpareRoom();
+                Rehearsal.play(
+                        Rehearsal.CHECKOUTS,
+                        () -> warmUp.isUnderWay() ? room.whyNot() : "this node leads real payments");
+            } finally {
+                warmUp.end();
+            }
+        });
+    }
+
+    private static boolean hasOptimizingCompiler() {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("TieredStopAtLevel")
+                .getValue()
+                .equals("4");
+    }
+}

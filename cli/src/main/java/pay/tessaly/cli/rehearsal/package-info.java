@@ -1,0 +1,5 @@
+/** Warms a node up with a sale on a scratch cluster inside its process. */
+@NullMarked
+package pay.tessaly.cli.rehearsal;
+
+import org.jspecify.annotations.NullMarked;

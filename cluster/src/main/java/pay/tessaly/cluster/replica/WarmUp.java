@@ -1,0 +1,64 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Whether a node that has just started is still warming its code up, and so leaves the leaders and the clients to its peers. It does
+ * that only while they are seen to carry a heavy load without it. It votes and stands as usual, so no shard ever waits for it.
+ * Any thread may use it.
+ */
+public final class WarmUp {
+    /** A node that takes longer is missed more than it would hurt. */
+    public static final long MAX_HOLD_MS = 20_000;
+
+    /** Of log, which is about 50 checkouts a second. They would notice a rehearsal, and warm their leader up themselves. */
+    private static final long TRADE_BYTES_PER_S = 32 << 10;
+
+    /** About 1,000 checkouts a second. A cold node keeps up with fewer. */
+    private static final long HEAVY_BYTES_PER_S = 640 << 10;
+
+    private final AtomicLong appliedBytes = new AtomicLong();
+    private volatile boolean isUnderWay;
+    private volatile boolean holdsBack;
+    private long beganMs;
+    private long updatedMs;
+    private long lastBytesPerS;
+
+    public synchronized void begin(long nowMs) {
+        isUnderWay = true;
+        beganMs = nowMs;
+        updatedMs = nowMs;
+    }
+
+    public void end() {
+        isUnderWay = false;
+    }
+
+    public boolean isUnderWay() {
+        return isUnderWay;
+    }
+
+    /** Whether this node should be given no leaders and no clients yet. */
+    public boolean holdsBack() {
+        return isUnderWay && holdsBack;
+    }
+
+    void onCommitted(int bytes) {
+        appliedBytes.addAndGet(bytes);
+    }
+
+    /** @param leads whether this node leads a shard that carries payments */
+    public synchronized void update(boolean leads, long nowMs) {
+        if (!isUnderWay) {
+            return;
+        }
+        long bytesPerS = 1000 * appliedBytes.getAndSet(0) / Math.max(1, nowMs - updatedMs);
+        // A single burst may be a new leader's old log.
+        if (leads && Math.min(bytesPerS, lastBytesPerS) >= TRADE_BYTES_PER_S) {
+            end();
+        }
+        holdsBack = !leads && Math.max(bytesPerS, lastBytesPerS) >= HEAVY_BYTES_PER_S && nowMs - beganMs < MAX_HOLD_MS;
+        lastBytesPerS = bytesPerS;
+        updatedMs = nowMs;
+    }
+}
