@@ -37,7 +37,7 @@ import pay.tessaly.money.saga.Step;
  * <ul>
  *   <li>A row, if its saga is final and scanned, or doesn't exist. An intent commits before its call is sent, so a
  *       saga that is unknown after its row was read never made that call.
- *   <li>A record, if every feed was read to its end well after the record was made. No outage can bring that about.
+ *   <li>A record, if its gateway's feed was read to its end well after the record was made. No outage can bring that about.
  * </ul>
  *
  * A leader that is deposed may judge by old state, but can't commit what it finds.
@@ -88,8 +88,6 @@ final class Matching {
 
     private long roundDueMs = Long.MIN_VALUE;
     private int leftInRound;
-    private long roundCoversMs = NEVER;
-    private long rowsJudgedMs = NEVER;
     private int bookedInRound;
 
     /** This round ticks off the rows that came by this time. */
@@ -208,7 +206,7 @@ final class Matching {
         }
         ticker.endTurn();
         if (leftInRound == 0) {
-            rowsJudgedMs = roundCoversMs;
+            cursors.forEach(cursor -> cursor.judgedMs = cursor.roundCoversMs);
         }
         return moreRecords || canJudge();
     }
@@ -242,11 +240,10 @@ final class Matching {
 
     private void startRound(long nowMs) {
         roundDueMs = nowMs + ROUND_MS;
-        long completeMs = completeMs();
         records.mark(nowMs);
         // Rows go first if they can, so that one with a wrong amount isn't at first taken for missing.
-        long readUpToMs = records.isFull() ? completeMs : rowsJudgedMs;
-        for (Booked own : records.takeMadeBy(readUpToMs - FEED_GRACE_MS, MAX_FINDINGS - found.size())) {
+        long[] madeByMs = cursors.stream().mapToLong(cursor -> (records.isFull() ? cursor.completeMs : cursor.judgedMs) - FEED_GRACE_MS).toArray();
+        for (Booked own : records.takeMadeBy(madeByMs, MAX_FINDINGS - found.size())) {
             found.add(new Difference(
                     Difference.Cause.MISSING_AT_GATEWAY,
                     null,
@@ -266,7 +263,8 @@ final class Matching {
         heldByScan = 0;
         bookedInRound = 0;
         leftInRound = rows.queuedStragglers();
-        roundCoversMs = Math.min(completeMs, rows.agedUpToMs());
+        long agedUpToMs = rows.agedUpToMs();
+cursors.forEach(cursor -> cursor.roundCoversMs = Math.min(cursor.completeMs, agedUpToMs));
     }
 
     /** Rows don't wait for a scan that has stopped, and not at all once they have stopped the feed too. */
@@ -455,7 +453,9 @@ final class Matching {
 
     /** A row has no verdict yet, so this round speaks only for the time before it was in the feed. */
     private void leaveOpen(WaitingRows.Straggler straggler) {
-        roundCoversMs = Math.min(roundCoversMs, Math.max(rowsJudgedMs, straggler.afterMs));
+        for (FeedCursor cursor : cursors) {
+cursor.roundCoversMs = Math.min(cursor.roundCoversMs, Math.max(cursor.judgedMs, straggler.afterMs));
+}
     }
 
     /** Below V0_4 a won dispute fits only once its chargeback is booked, and the two may have been read together. */
@@ -529,7 +529,7 @@ final class Matching {
 
     /** Every row and record from before this time is matched, found to be a break, or in flight. */
     long judgedUpToMs() {
-        return Math.min(rowsJudgedMs, records.judgedUpToMs());
+        return cursors.stream().mapToLong(cursor -> cursor.judgedMs).reduce(records.judgedUpToMs(), Math::min);
     }
 
     int waiting() {

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -21,7 +22,7 @@ final class WaitingRecords {
     private static final int MAX_RECORDS = 20_000;
 
     private static final int RECORDS_PER_TURN = 400;
-    private static final int MAX_MARKS = 32;
+    private static final int MAX_MARKS = 64;
 
     /** Where the history ended at some time. */
     private record Mark(long atMs, long end) {}
@@ -34,7 +35,11 @@ final class WaitingRecords {
     private final ShardHistory history;
     private final MatchKeys keys;
     private final Long2LongOpenHashMap positionByKey = new Long2LongOpenHashMap();
-    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+
+/** Of the records that wait for a feed that is behind the others, so that each is read only once. */
+private final Long2LongOpenHashMap gatewayByKey = new Long2LongOpenHashMap();
+
+    private final List<Mark> marks = new ArrayList<>();
     private long scanned;
     private long judgedUpToMs = Matching.NEVER;
 
@@ -97,49 +102,66 @@ final class WaitingRecords {
 
     /** Notes how far the history goes, so that a record's age can be told later. */
     void mark(long nowMs) {
-        if (marks.size() < MAX_MARKS) {
-            marks.add(new Mark(nowMs, history.end()));
-        }
+        if (marks.size() == MAX_MARKS) {
+   // A feed that is behind needs the oldest, and the others the latest.
+   marks.remove(MAX_MARKS / 2);
+ }
+ marks.add(new Mark(nowMs, history.end()));
     }
 
     /**
      * Gives up the records that were made by a time.
      *
+     * @param timesMs by the places of the records' gateways
      * @param limit the most that it gives
      */
-    List<Booked> takeMadeBy(long timeMs, int limit) {
-        long provenBefore = marks.stream()
+    List<Booked> takeMadeBy(long[] timesMs, int limit) {
+        long[] provenBefore = Arrays.stream(timesMs).map(timeMs -> marks.stream()
                 .filter(mark -> mark.atMs <= timeMs)
                 .mapToLong(Mark::end)
                 .max()
-                .orElse(0);
+                .orElse(0)).toArray();
+// Nothing is proven at a gateway that this leader has yet to hear of.
+provenBefore = Arrays.copyOf(provenBefore, timesMs.length + 1);
+long furthest = Arrays.stream(provenBefore).max().orElseThrow();
         List<Booked> taken = new ArrayList<>();
         long firstWaiting = scanned;
         for (var each = positionByKey.long2LongEntrySet().fastIterator(); each.hasNext(); ) {
             Long2LongMap.Entry waiting = each.next();
             long key = waiting.getLongKey();
-            if (waiting.getLongValue() < provenBefore
-                    && taken.size() < limit
-                    && !Evicted.interrupts(() -> take(key, waiting.getLongValue(), taken))) {
+            long position = waiting.getLongValue();
+ if (position < furthest && taken.size() < limit
+   && !Evicted.interrupts(() -> noteGateway(key, position))
+   && position < provenBefore[(int) Math.min(gatewayByKey.get(key), timesMs.length)]
+   && !Evicted.interrupts(() -> take(key, position, taken))) {
                 each.remove();
             } else {
                 firstWaiting = Math.min(firstWaiting, waiting.getLongValue());
             }
         }
+gatewayByKey.keySet().removeIf((long key) -> !positionByKey.containsKey(key));
         while (!marks.isEmpty() && marks.getFirst().end <= firstWaiting) {
-            judgedUpToMs = marks.remove().atMs;
+            judgedUpToMs = marks.removeFirst().atMs;
         }
         return taken;
     }
 
     private void take(long key, long position, List<Booked> taken) {
-        Booked operation = Booked.allOf(history.read(position)).stream()
-                .filter(booked -> MatchKeys.isOf(booked.movement(), key))
-                .findFirst()
-                .orElseThrow();
+        Booked operation = operation(key, position);
         if (isOwn(operation)) {
             taken.add(operation);
         }
+    }
+
+    /** A key is the fingerprint plus the gateway's place. */
+    private void noteGateway(long key, long position) {
+        if (!gatewayByKey.containsKey(key)) {
+            gatewayByKey.put(key, key - operation(key, position).movement().fingerprint());
+        }
+    }
+
+    private Booked operation(long key, long position) {
+        return Booked.allOf(history.read(position)).stream().filter(booked -> MatchKeys.isOf(booked.movement(), key)).findFirst().orElseThrow();
     }
 
     /** Every record from before this time is matched or given up. */
