@@ -15,9 +15,11 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.ChargebackAllocation;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
@@ -55,8 +57,11 @@ public final class AllocationRoutes {
                     moved,
                     Requesters.of(exchange),
                     0);
+            boolean wasLost = !RecoveryStage.of(exchange.placement()).hasResumed();
             exchange.write(
-                    ownerOf(fact, exchange), new CheckoutCommand.Allocate(asked), saved -> show(exchange, saved));
+                    ownerOf(fact, exchange),
+                    wasLost ? new RestorationCommand.Reallocate(asked) : new CheckoutCommand.Allocate(asked),
+                    saved -> show(exchange, saved));
         });
     }
 

@@ -242,7 +242,9 @@ final class Matching {
         roundDueMs = nowMs + ROUND_MS;
         records.mark(nowMs);
         // Rows go first if they can, so that one with a wrong amount isn't at first taken for missing.
-        long[] madeByMs = cursors.stream().mapToLong(cursor -> (records.isFull() ? cursor.completeMs : cursor.judgedMs) - FEED_GRACE_MS).toArray();
+        long[] madeByMs = cursors.stream()
+                .mapToLong(cursor -> (records.isFull() ? cursor.completeMs : cursor.judgedMs) - FEED_GRACE_MS)
+                .toArray();
         for (Booked own : records.takeMadeBy(madeByMs, MAX_FINDINGS - found.size())) {
             found.add(new Difference(
                     Difference.Cause.MISSING_AT_GATEWAY,
@@ -264,7 +266,7 @@ final class Matching {
         bookedInRound = 0;
         leftInRound = rows.queuedStragglers();
         long agedUpToMs = rows.agedUpToMs();
-cursors.forEach(cursor -> cursor.roundCoversMs = Math.min(cursor.completeMs, agedUpToMs));
+        cursors.forEach(cursor -> cursor.roundCoversMs = Math.min(cursor.completeMs, agedUpToMs));
     }
 
     /** Rows don't wait for a scan that has stopped, and not at all once they have stopped the feed too. */
@@ -454,8 +456,8 @@ cursors.forEach(cursor -> cursor.roundCoversMs = Math.min(cursor.completeMs, age
     /** A row has no verdict yet, so this round speaks only for the time before it was in the feed. */
     private void leaveOpen(WaitingRows.Straggler straggler) {
         for (FeedCursor cursor : cursors) {
-cursor.roundCoversMs = Math.min(cursor.roundCoversMs, Math.max(cursor.judgedMs, straggler.afterMs));
-}
+            cursor.roundCoversMs = Math.min(cursor.roundCoversMs, Math.max(cursor.judgedMs, straggler.afterMs));
+        }
     }
 
     /** Below V0_4 a won dispute fits only once its chargeback is booked, and the two may have been read together. */

@@ -1,11 +1,10 @@
 package pay.tessaly.backoffice.reconcile;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import pay.tessaly.base.Decoder;
@@ -36,8 +35,8 @@ final class WaitingRecords {
     private final MatchKeys keys;
     private final Long2LongOpenHashMap positionByKey = new Long2LongOpenHashMap();
 
-/** Of the records that wait for a feed that is behind the others, so that each is read only once. */
-private final Long2LongOpenHashMap gatewayByKey = new Long2LongOpenHashMap();
+    /** Of the records that wait for a feed that is behind the others, so that each is read only once. */
+    private final Long2LongOpenHashMap gatewayByKey = new Long2LongOpenHashMap();
 
     private final List<Mark> marks = new ArrayList<>();
     private long scanned;
@@ -103,10 +102,10 @@ private final Long2LongOpenHashMap gatewayByKey = new Long2LongOpenHashMap();
     /** Notes how far the history goes, so that a record's age can be told later. */
     void mark(long nowMs) {
         if (marks.size() == MAX_MARKS) {
-   // A feed that is behind needs the oldest, and the others the latest.
-   marks.remove(MAX_MARKS / 2);
- }
- marks.add(new Mark(nowMs, history.end()));
+            // A feed that is behind needs the oldest, and the others the latest.
+            marks.remove(MAX_MARKS / 2);
+        }
+        marks.add(new Mark(nowMs, history.end()));
     }
 
     /**
@@ -116,30 +115,33 @@ private final Long2LongOpenHashMap gatewayByKey = new Long2LongOpenHashMap();
      * @param limit the most that it gives
      */
     List<Booked> takeMadeBy(long[] timesMs, int limit) {
-        long[] provenBefore = Arrays.stream(timesMs).map(timeMs -> marks.stream()
-                .filter(mark -> mark.atMs <= timeMs)
-                .mapToLong(Mark::end)
-                .max()
-                .orElse(0)).toArray();
-// Nothing is proven at a gateway that this leader has yet to hear of.
-provenBefore = Arrays.copyOf(provenBefore, timesMs.length + 1);
-long furthest = Arrays.stream(provenBefore).max().orElseThrow();
+        long[] provenBefore = Arrays.stream(timesMs)
+                .map(timeMs -> marks.stream()
+                        .filter(mark -> mark.atMs <= timeMs)
+                        .mapToLong(Mark::end)
+                        .max()
+                        .orElse(0))
+                .toArray();
+        // Nothing is proven at a gateway that this leader has yet to hear of.
+        provenBefore = Arrays.copyOf(provenBefore, timesMs.length + 1);
+        long furthest = Arrays.stream(provenBefore).max().orElseThrow();
         List<Booked> taken = new ArrayList<>();
         long firstWaiting = scanned;
         for (var each = positionByKey.long2LongEntrySet().fastIterator(); each.hasNext(); ) {
             Long2LongMap.Entry waiting = each.next();
             long key = waiting.getLongKey();
             long position = waiting.getLongValue();
- if (position < furthest && taken.size() < limit
-   && !Evicted.interrupts(() -> noteGateway(key, position))
-   && position < provenBefore[(int) Math.min(gatewayByKey.get(key), timesMs.length)]
-   && !Evicted.interrupts(() -> take(key, position, taken))) {
+            if (position < furthest
+                    && taken.size() < limit
+                    && !Evicted.interrupts(() -> noteGateway(key, position))
+                    && position < provenBefore[(int) Math.min(gatewayByKey.get(key), timesMs.length)]
+                    && !Evicted.interrupts(() -> take(key, position, taken))) {
                 each.remove();
             } else {
                 firstWaiting = Math.min(firstWaiting, waiting.getLongValue());
             }
         }
-gatewayByKey.keySet().removeIf((long key) -> !positionByKey.containsKey(key));
+        gatewayByKey.keySet().removeIf((long key) -> !positionByKey.containsKey(key));
         while (!marks.isEmpty() && marks.getFirst().end <= firstWaiting) {
             judgedUpToMs = marks.removeFirst().atMs;
         }
@@ -161,7 +163,10 @@ gatewayByKey.keySet().removeIf((long key) -> !positionByKey.containsKey(key));
     }
 
     private Booked operation(long key, long position) {
-        return Booked.allOf(history.read(position)).stream().filter(booked -> MatchKeys.isOf(booked.movement(), key)).findFirst().orElseThrow();
+        return Booked.allOf(history.read(position)).stream()
+                .filter(booked -> MatchKeys.isOf(booked.movement(), key))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Every record from before this time is matched or given up. */

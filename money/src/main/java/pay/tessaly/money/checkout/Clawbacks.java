@@ -123,8 +123,9 @@ public final class Clawbacks {
             case CHARGEBACK -> balance.chargedBack += fact.amount;
             case CHARGEBACK_REVERSAL -> {
                 balance.chargedBack -= fact.amount;
+                long undone = Math.min(fact.amount, balance.reallocations.unwon());
                 balance.reallocations = balance.reallocations.afterWin(fact.amount);
-                balance.remember(past -> past.afterWin(fact.amount), context);
+                balance.remember(past -> past.afterWin(fact.amount).afterUndoingAllocations(undone), context);
             }
             case CAPTURE_FAILURE -> balance.captureFailed = true;
             case REFUND_FAILURE -> {
@@ -166,8 +167,16 @@ public final class Clawbacks {
         return Verdict.OK;
     }
 
-    /** A chargeback is allocated once. Only what its seller still bears can be moved. */
     Reply allocate(ChargebackAllocation asked, Context context) {
+        return allocate(asked, false, context);
+    }
+
+    /**
+     * A chargeback is allocated once. Only what its seller still bears can be moved.
+     *
+     * @param wasLost a restore has lost it, so it came before any win or failure that has been booked since
+     */
+    Reply allocate(ChargebackAllocation asked, boolean wasLost, Context context) {
         ShardHistory.Item known = refundable.history().find(asked.key());
         if (known != null) {
             ChargebackAllocation first = ChargebackAllocation.read(known.value());
@@ -180,16 +189,25 @@ public final class Clawbacks {
         int leg = checkout.order().legOf(asked.seller());
         LegBalance balance = refundable.find(asked.checkout(), asked.seller());
         Split moved = asked.moved();
-        long borne = Math.min(
-                asked.chargeback(),
-                balance.bySeller - balance.reallocations.posted().amount());
+        long won = wasLost ? Math.min(asked.chargeback(), balance.past(context).wonUnallocated()) : 0;
+        var standing = new Reallocations.Standing(
+                moved, asked.chargeback(), balance.captureFailed ? 0 : asked.chargeback() - won);
+        long borne = wasLost
+                ? asked.chargeback()
+                : Math.min(
+                        asked.chargeback(),
+                        balance.bySeller - balance.reallocations.posted().amount());
         Verdict verdict = moved.amount() < 1 || moved.amount() > borne
                 ? Verdict.EXCEEDS_CHARGEBACK
-                : balance.admits(checkout.sold(leg).split(), moved.fee(), moved.tax());
+                : balance.admits(
+                        checkout.sold(leg).split(),
+                        standing.now().fee(),
+                        standing.now().tax());
         if (verdict != Verdict.OK) {
             return verdict;
         }
-        balance.reallocations = balance.reallocations.plus(asked);
+        balance.reallocations = balance.reallocations.plus(standing);
+        balance.remember(past -> past.afterUndoingAllocations(won), context);
         balance.mayBeUneven = true;
         new Review(checkout, leg, balance, context).run(false);
         ChargebackAllocation saved = asked.at(context.nowMs());

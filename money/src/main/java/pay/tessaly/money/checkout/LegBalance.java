@@ -97,7 +97,7 @@ public final class LegBalance implements Encodable {
     private LegPast past = LegPast.NONE;
 
     LegPast past(Context context) {
-        return past.restores() == context.restores() ? past : new LegPast(context.restores(), List.of(), 0);
+        return past.restores() == context.restores() ? past : new LegPast(context.restores(), List.of(), 0, 0);
     }
 
     void remember(UnaryOperator<LegPast> event, Context context) {

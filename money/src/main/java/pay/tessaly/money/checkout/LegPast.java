@@ -16,9 +16,10 @@ import pay.tessaly.money.journal.Funding;
  * @param restores the shard's count of restores, when this was begun
  * @param refunds those with a card part, oldest first
  * @param won the disputes that were won
+ * @param wonUnallocated how much of that has undone no allocation
  */
-record LegPast(int restores, List<Taken> refunds, long won) implements Encodable {
-    static final LegPast NONE = new LegPast(0, List.of(), 0);
+record LegPast(int restores, List<Taken> refunds, long won, long wonUnallocated) implements Encodable {
+    static final LegPast NONE = new LegPast(0, List.of(), 0, 0);
 
     /** In place of an amount: all that remained. */
     static final long ALL = -1;
@@ -43,7 +44,8 @@ record LegPast(int restores, List<Taken> refunds, long won) implements Encodable
         }
         all.add(new Taken(refund.createdAtMs(), shares.card(), shares.funding(), cameBack));
         all.sort(Comparator.comparingLong(Taken::atMs));
-        return new LegPast(restores, all.subList(Math.max(0, all.size() - MAX_REFUNDS), all.size()), won);
+        return new LegPast(
+                restores, all.subList(Math.max(0, all.size() - MAX_REFUNDS), all.size()), won, wonUnallocated);
     }
 
     /** All that has become refundable again. */
@@ -56,7 +58,11 @@ record LegPast(int restores, List<Taken> refunds, long won) implements Encodable
     }
 
     LegPast afterWin(long amount) {
-        return new LegPast(restores, refunds, won + amount);
+        return new LegPast(restores, refunds, won + amount, wonUnallocated + amount);
+    }
+
+    LegPast afterUndoingAllocations(long amount) {
+        return new LegPast(restores, refunds, won, wonUnallocated - amount);
     }
 
     /**
@@ -118,13 +124,15 @@ record LegPast(int restores, List<Taken> refunds, long won) implements Encodable
                     each.funding.write(to.number(each.atMs).number(each.card));
                     to.flag(each.cameBack);
                 })
-                .number(won);
+                .number(won)
+                .number(wonUnallocated);
     }
 
     static LegPast read(Decoder in) {
         return new LegPast(
                 in.count(),
                 in.list(from -> new Taken(from.number(), from.number(), Funding.read(from), from.flag())),
+                in.number(),
                 in.number());
     }
 }

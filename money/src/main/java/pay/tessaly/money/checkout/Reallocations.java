@@ -27,9 +27,11 @@ record Reallocations(List<Standing> standing, Split posted) implements Encodable
         return standing.isEmpty() && posted.amount() == 0;
     }
 
-    Reallocations plus(ChargebackAllocation more) {
+    Reallocations plus(Standing more) {
         List<Standing> all = new ArrayList<>(standing);
-        all.add(new Standing(more.moved(), more.chargeback(), more.chargeback()));
+        if (more.unwon > 0) {
+            all.add(more);
+        }
         return new Reallocations(all, posted);
     }
 
@@ -44,6 +46,10 @@ record Reallocations(List<Standing> standing, Split posted) implements Encodable
             left = Math.max(0, left - each.unwon);
         }
         return new Reallocations(rest, posted);
+    }
+
+    long unwon() {
+        return standing.stream().mapToLong(Standing::unwon).sum();
     }
 
     Split total() {

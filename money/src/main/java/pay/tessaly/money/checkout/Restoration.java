@@ -81,6 +81,8 @@ public final class Restoration implements Encodable {
             case RestorationCommand.Resubmit(String id, Order order, Origin origin) ->
                 shard.submit(id, order, origin, shard.checkouts().find(id), true, context);
             case RestorationCommand.Relocate found -> GatewayMoves.relocate(found, shard, context);
+            case RestorationCommand.Reallocate(ChargebackAllocation asked) ->
+                shard.clawbacks().allocate(asked, true, context);
             case RestorationCommand.BookRefund refund -> book(refund, context);
             case RestorationCommand.RefundToSources refund -> shard.refunding().askWithoutCard(refund.asked(), context);
             case RestorationCommand.RefundAllToSources refund ->

@@ -72,6 +72,19 @@ public sealed interface RestorationCommand extends Command {
         }
     }
 
+    /** An allocation that finance repeats before the resume. */
+    record Reallocate(ChargebackAllocation asked) implements RestorationCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_5;
+        }
+
+        @Override
+        public String subject() {
+            return asked.checkout();
+        }
+    }
+
     /**
      * A refund that the gateway shows.
      *
@@ -140,6 +153,7 @@ public sealed interface RestorationCommand extends Command {
                 order.write(origin.writeIfKnown(out.number(1)).text(id));
             case Relocate(String id, GatewayNumber gateway, GatewaySet abandoned) ->
                 abandoned.write(out.number(9).text(id).number(gateway.number()));
+            case Reallocate(ChargebackAllocation asked) -> asked.write(out.number(4));
             case BookRefund refund -> refund.writeFields(out.number(2));
             case RefundToSources refund -> refund.asked.write(out.number(3));
             case RefundAllToSources refund -> refund.asked.write(out.number(3));
@@ -156,6 +170,7 @@ public sealed interface RestorationCommand extends Command {
                 yield new Resubmit(in.text(), Order.read(in), origin);
             }
             case 9 -> new Relocate(in.text(), GatewayNumber.of(in.count()), GatewaySet.read(in));
+            case 4 -> new Reallocate(ChargebackAllocation.read(in));
             case 2 -> BookRefund.read(in);
             case 3 ->
                 switch (CheckoutCommand.read(in)) {

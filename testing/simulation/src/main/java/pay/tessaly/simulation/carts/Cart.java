@@ -33,7 +33,7 @@ final class Cart {
     private JsonNode shown;
     private int open;
 
-    /** @param factsRace otherwise late facts follow the refunds, and no dispute is won */
+    /** @param factsRace otherwise late facts follow the refunds */
     Cart(World world, String id, boolean factsRace) {
         this.world = world;
         this.id = id;
@@ -165,7 +165,7 @@ final class Cart {
         }
         OperationRecord chargeback = made(OperationType.CHARGEBACK, leg).orElseThrow();
         Runnable mayWin = () -> {
-            if (factsRace && time.chance(0.5)) {
+            if (time.chance(0.5)) {
                 tell("chargeback-reversals", partOf(chargeback), chargeback);
             }
         };

@@ -315,7 +315,10 @@ class GatewayResourceTest {
 
     @Test
     void aBreakIsFoundWhileAnotherFeedIsDownAndCountsAtItsOwnGateway() {
-        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? new Response(503, Headers.NONE, new byte[0]) : null);
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/settlements")
+                        ? new Response(503, Headers.NONE, new byte[0])
+                        : null);
         sell("waits", methods("gateway-1 t"));
         sell("plain", methods("b t"));
         time.passMs(120_000);
