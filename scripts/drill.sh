@@ -416,20 +416,20 @@ drill_take_over() {
 drill_tiering() {
   mkdir "$folder/archive"
   INIT_FLAGS="${INIT_FLAGS:-} --checkout-shards 3 --archive ${BUCKET:-$folder/archive}" found_cluster 3
-  start_sale $((WARM_S + HOLD_S)) 0 1 2 3
-  old_orders place 0 14000 $((14000 * 3 / 2 / (WARM_S + HOLD_S)))
+  start_sale $((WARM_S + 1)) 0 1 2 3
+  old_orders place 0 14000 $((14000 * 3 / 2 / WARM_S))
   report || true
   show_tiers local 0 2000
   local whole_mb
   whole_mb=$(checkout_mb 1 history)
   "$tpay" archive keep-local "$((whole_mb * 1000 / 33))KB" --url "$(url 1)" >/dev/null
-  sleep 30
+  sleep 20
   "$tpay" archive keep-local all --url "$(url 1)"
   show_tiers evicted 4000 10000
   local fetches
   fetches=$(gauge 'history_fetches_total{result="succeeded"}')
-  start_sale $((WARM_S + HOLD_S)) 0 1 2 3
-  at $((WARM_S + HOLD_S))
+  RAMP_S=1 WARM_S=1 start_sale "$HOLD_S" 0 1 2 3
+  at "$HOLD_S"
   echo "the second sale made $(($(gauge 'history_fetches_total{result="succeeded"}') - fetches)) fetches, after $fetches"
   report || true
   ! grep -h "has left this node's disk" "$folder"/n[0-9].log
@@ -447,9 +447,8 @@ show_tiers() {
   echo "$1: n3 is rebuilt in $((SECONDS - began_s)) s. Its checkout shards take $(checkout_mb 3) MB, and n1's $(checkout_mb 1):" \
     "history $(checkout_mb 1 history), outlines $(checkout_mb 1 outlines), index $(checkout_mb 1 index)"
   await "the leaders are back" is_settled 3
-  echo "$1: $(old_orders read "$2" 2000 100)"
-  sleep 11
-  echo "$1: $(old_orders refund "$2" "$3" 200)"
+  echo "$1: $(old_orders read 2000 2000 200)"
+  echo "$1: $(old_orders refund "$2" "$3" 500)"
 }
 
 old_orders() { taskset -c "$TOOL_CPUS" node "$scripts/old-orders.mjs" "$@" "$(urls 1 2 3)"; }
