@@ -19,13 +19,14 @@ final class History implements ShardHistory {
     /** Of a read that found its record cut short. */
     private static final int GROWTH = 4;
 
-    /** A read that closely follows the last takes this much, since funds that fall due are read in the order of their records. */
-    private static final int READ_AHEAD_BYTES = 8 << 10;
+    /** Many scans want only a few records. */
+private static final int FIRST_SCAN_BYTES = 8 << 10;
 
     private final HistoryFile stored;
     private final Jobs jobs;
     private final Encoder record = new Encoder();
     private final HistoryTail tail;
+private final HistoryCache cache;
     private final EvictedRecords evicted;
     private final KeyHash.Records candidates = this::readIfOf;
 
@@ -40,8 +41,7 @@ final class History implements ShardHistory {
     private long recentFrom;
     private int uncountedKeys;
     private long syncedUpTo;
-    private long lastReadFrom;
-    private byte[] lastRead = {};
+    
 
     /** For a history of which nothing is evicted. */
     History(HistoryFile stored, Jobs jobs, long end) {
@@ -58,6 +58,7 @@ final class History implements ShardHistory {
         recentFrom = end;
         syncedUpTo = end;
         tail = new HistoryTail(end);
+cache = new HistoryCache(stored);
     }
 
     @Override
@@ -120,17 +121,11 @@ final class History implements ShardHistory {
         if (position < stored.outlines().end()) {
             return evicted.read(position);
         }
-        long offset = position - lastReadFrom;
-        Item item = offset >= 0 && offset < lastRead.length
-                ? HistoryFile.next(new Decoder(lastRead, (int) offset, lastRead.length), position)
-                : null;
-        boolean follows = offset > 0 && offset < lastRead.length + READ_AHEAD_BYTES / GROWTH;
-        for (int bytes = follows ? READ_AHEAD_BYTES : USUAL_RECORD_BYTES;
+        Item item = HistoryFile.next(new Decoder(cache.recordAt(position, writtenEnd())), position);
+for (int bytes = USUAL_RECORD_BYTES;
                 item == null && bytes < GROWTH * HistoryFile.MAX_RECORD_BYTES;
                 bytes *= GROWTH) {
-            lastRead = stored.read(position, (int) Math.min(bytes, writtenEnd() - position));
-            lastReadFrom = position;
-            item = HistoryFile.next(new Decoder(lastRead), position);
+            item = HistoryFile.next(new Decoder(stored.read(position, (int) Math.min(bytes, writtenEnd() - position))), position);
         }
         return item;
     }
@@ -160,7 +155,7 @@ final class History implements ShardHistory {
         long position = from;
         Decoder in = new Decoder(new byte[0]);
         if (position < end()) {
-            in = bytesAt(position, READ_AHEAD_BYTES);
+            in = bytesAt(position, FIRST_SCAN_BYTES);
         }
         while (position < end()) {
             Item item = HistoryFile.next(in, position);
@@ -237,6 +232,7 @@ final class History implements ShardHistory {
         long end = end();
         syncedUpTo = end;
         tail.dropIfUnread();
+cache.dropIfUnread();
         RecentKeys keys = recent;
         earlier = keys;
         isEarlierIndexed = false;

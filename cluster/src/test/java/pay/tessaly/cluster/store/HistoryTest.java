@@ -57,6 +57,25 @@ class HistoryTest {
         return List.of(HistoryChecksums.Plain.ALL, SALTED);
     }
 
+    /** There are more blocks than the cache has slots, and some records lie across two. */
+    @ParameterizedTest
+    @MethodSource("forms")
+    void oldRecordsThatAreReadInAnyOrderStayRight(HistoryChecksums.Plain plain) {
+        write(plain);
+        int first = positions.size();
+        for (int number = first; number < 30_000; number++) {
+            String text = number + "x".repeat(number % 900);
+            positions.add(history.append(1, "", out -> out.text(text)));
+        }
+        history.flush();
+
+        int[] numbers = new SplittableRandom(1).ints(20_000, first, positions.size()).toArray();
+        List<Decoder> values = Arrays.stream(numbers).mapToObj(number -> history.read(positions.get(number)).value()).toList();
+
+        assertThat(values.stream().map(Decoder::text).toList())
+                .isEqualTo(Arrays.stream(numbers).mapToObj(number -> number + "x".repeat(number % 900)).toList());
+    }
+
     private void overwrite(long position, byte[] bytes) {
         Disk.File file = disk.open("shard/history");
         file.write(position, bytes, bytes.length);
