@@ -20,7 +20,7 @@ plant split-child-first split-story api/FeedPager 'run.parentsEnd > 0 &&' 'false
 plant split-child-unnamed split-unheard events/EventFeed 'kin.lastChild() >= knownShards' false
 
 # Reconciliation.
-plant split-rows-to-parent split-books reconcile/FeedReader 'isSplitting ? placement.nextOwner(kind, id) : shard' shard
+plant split-rows-to-parent split-books reconcile/SortedRows 'isSplitting ? placement.nextOwner(kind, id) : shard' shard
 plant split-old-rows-cached split-books reconcile/Reconciler 'readers.values().forEach(FeedReader::forgetPages);' ''
 plant split-matches-again split-books reconcile/WaitingRecords 'positions.firstFrom(scanned)' 0
 

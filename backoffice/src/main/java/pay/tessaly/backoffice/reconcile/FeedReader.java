@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,13 +19,9 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
-import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.Position;
 import pay.tessaly.money.reconcile.Sums;
 
@@ -48,8 +41,6 @@ final class FeedReader {
     /** A page of unusually long texts is taken in several chunks, so that each fits into an answer. */
     private static final int MAX_CHUNK_BYTES = 2_500_000;
 
-    private static final int USUAL_ROW_BYTES = 140;
-
     private static final long UNUSED_PAGE_MS = 15_000;
 
     private static final int MAX_PAGES_AHEAD = 64;
@@ -67,10 +58,7 @@ final class FeedReader {
     /** The witness of a feed that has had rows, but none of this cluster's. It is no operation's id, so nothing can show that feed to be new. */
     private static final String FOREIGN_ROWS = " ";
 
-    /** Consecutive rows, by the id of the shard that they concern, and the net of them all. */
-    private record Sorted(long lastSeq, Map<Integer, Encoder> byShard, Sums net, String ownOperation) {}
-
-    /** The same, once their page has them. */
+    /** {@link SortedRows}, once their page has them. */
     private record Chunk(long lastSeq, RowBlocks.Kept rows, List<RowBlocks.Part> parts, Sums net) {}
 
     /** The rows from a multiple of the page size on. The feed's last page fills up over several reads. */
@@ -117,6 +105,7 @@ final class FeedReader {
     /** The earliest go first, so that shards that are behind join the others, and one reading serves them all. */
     private final TreeSet<Long> wantedPages = new TreeSet<>();
 
+    private Map<Integer, Encoder> spareBuffers = Map.of();
     private FeedEnds ends;
     private @Nullable String feed;
     private @Nullable String lastMark;
@@ -342,22 +331,29 @@ final class FeedReader {
     private void sortOffReactor(Page page, long askedMs, Iterator<Settlements.Row> rows) {
         Placement placement = reactor.view().placement();
         long afterSeq = page.lastSeq;
+        SortedRows chunk = new SortedRows(afterSeq, placement, spareBuffers);
+        spareBuffers = Map.of();
         offReactor(page, () -> {
             List<Settlements.Row> parsed = new ArrayList<>();
-            boolean isFinished = take(rows, afterSeq, page.fullSeq, parsed);
+            // Each is sorted at once, while it is in the processor's cache.
+            boolean isFinished = take(rows, afterSeq, page.fullSeq, row -> {
+                chunk.add(row, false);
+                parsed.add(row);
+            });
+            Consumer<SortedRows> done = sorted -> reactor.loop().execute(() -> add(sorted, page, askedMs, isFinished));
             BareFailures bare = new BareFailures(parsed, new References(placement.clusterName()));
-            Consumer<Placement> sorting = owners -> {
-                Sorted chunk = sort(parsed, bare, afterSeq, owners);
-                reactor.loop().execute(() -> add(chunk, page, askedMs, isFinished));
-            };
             if (bare.isEmpty()) {
-                sorting.accept(placement);
+                done.accept(chunk);
                 return;
             }
             reactor.loop()
                     .execute(() -> bare.complete(settlements, reactor.loop(), () -> {
-                        Placement latest = reactor.view().placement();
-                        offReactor(page, () -> sorting.accept(latest));
+                        SortedRows again =
+                                new SortedRows(afterSeq, reactor.view().placement(), chunk.byShard);
+                        offReactor(page, () -> {
+                            parsed.forEach(row -> again.add(row, bare.hasCompleted(row)));
+                            done.accept(again);
+                        });
                     }));
         });
     }
@@ -368,90 +364,37 @@ final class FeedReader {
 
     /** Returns false if the gateway may have had more. */
     private static boolean take(
-            Iterator<Settlements.Row> rows, long afterSeq, long upToSeq, List<Settlements.Row> taken) {
+            Iterator<Settlements.Row> rows, long afterSeq, long upToSeq, Consumer<Settlements.Row> taker) {
+        long seq = afterSeq;
         try {
             int bytes = 0;
-            for (long seq = afterSeq;
-                    seq < upToSeq && rows.hasNext();
-                    seq = taken.getLast().seq()) {
+            while (seq < upToSeq && rows.hasNext()) {
                 if (bytes > MAX_CHUNK_BYTES) {
                     return false;
                 }
                 Settlements.Row row = rows.next();
                 bytes += row.size();
-                taken.add(row);
+                taker.accept(row);
+                seq = row.seq();
             }
             return true;
         } catch (Settlements.Unfinished _) {
             return false;
         } catch (MalformedException wrong) {
             // The next read starts at the fault, and reports it.
-            if (taken.isEmpty()) {
+            if (seq == afterSeq) {
                 throw wrong;
             }
             return false;
         }
     }
 
-    private static Sorted sort(List<Settlements.Row> rows, BareFailures bare, long afterSeq, Placement placement) {
-        References references = new References(placement.clusterName());
-        Map<Integer, Encoder> byShard = new HashMap<>();
-        int usualBytes = USUAL_ROW_BYTES
-                * rows.size()
-                / placement.shards(ShardKinds.CHECKOUT).size();
-        Function<Integer, Encoder> newRows =
-                shard -> new Encoder(placement.shard(shard).kind().equals(ShardKinds.CHECKOUT) ? usualBytes : 0);
-        boolean isSplitting = placement.splits().all().stream().anyMatch(split -> split.stage() == Split.Stage.FILLING);
-        Sums net = new Sums();
-        long lastSeq = afterSeq;
-        Settlements.Row ownRow = null;
-        FeatureLevel level = placement.featureLevel();
-        for (Settlements.Row read : rows) {
-            Settlements.Row row = !level.atLeast(FeatureLevel.V0_5) && read.isOfForeignType()
-                    ? new Settlements.Row(read.seq(), read.movement(), read.reference())
-                    : read;
-            Movement.Type type = row.type();
-            if (!level.atLeast(type.rowSince())) {
-                throw new MalformedException("row " + row.seq() + " can be booked once every node runs release "
-                        + type.rowSince().release());
-            }
-            References.Parsed ref = type.isStandalone() ? null : references.parse(row.referenceText());
-            // FailureTotals and ResolvedRows have the others.
-            if (!type.isUnknown() && !type.isFailure()) {
-                row.addNetTo(net);
-            }
-            String kind = ref == null ? ShardKinds.CHECKOUT : ShardKinds.of(ref.kind());
-            String id = (ref == null ? row.id() : ref.owner()).toString();
-            Shard shard = placement.owner(kind, id);
-            PackedRows.pack(row, byShard.computeIfAbsent(shard.id(), newRows));
-            // Only their logs know which of the two has the id by now.
-            Shard child = isSplitting ? placement.nextOwner(kind, id) : shard;
-            if (child.id() != shard.id()) {
-                PackedRows.pack(row, byShard.computeIfAbsent(child.id(), newRows));
-            }
-            if (bare.hasCompleted(row)) {
-                String operation = row.id().toString();
-                Stream.of(
-                                placement.owner(ShardKinds.CHECKOUT, operation),
-                                placement.nextOwner(ShardKinds.CHECKOUT, operation))
-                        .map(Shard::id)
-                        .distinct()
-                        .filter(other -> other != shard.id() && other != child.id())
-                        .forEach(other -> PackedRows.pack(row, byShard.computeIfAbsent(other, newRows)));
-            }
-            lastSeq = row.seq();
-            ownRow = ref == null || type.isLateFact() ? ownRow : row;
-        }
-        return new Sorted(
-                lastSeq, byShard, net, ownRow == null ? "" : ownRow.id().toString());
-    }
-
     /** Full pages widen the read-ahead and empty ones narrow it, so a quiet feed costs one call a second. */
-    private void add(Sorted chunk, Page page, long askedMs, boolean isFinished) {
+    private void add(SortedRows chunk, Page page, long askedMs, boolean isFinished) {
         pagesInFlight--;
         if (chunk.lastSeq > page.lastSeq && page.ends.equals(ends)) {
             String earlier = witness.isEmpty() ? FOREIGN_ROWS : witness;
-            witness = chunk.ownOperation.isEmpty() ? earlier : chunk.ownOperation;
+            witness = chunk.ownOperation().isEmpty() ? earlier : chunk.ownOperation();
         }
         if (chunk.lastSeq == page.fullSeq) {
             pagesAhead = Math.min(MAX_PAGES_AHEAD, pagesAhead + 2);
@@ -462,6 +405,7 @@ final class FeedReader {
 
             List<RowBlocks.Part> parts = new ArrayList<>();
             chunk.byShard.forEach((shard, rows) -> parts.add(page.rows.add(shard, rows)));
+            spareBuffers = chunk.byShard;
             page.chunks.add(new Chunk(chunk.lastSeq, page.rows, parts, chunk.net));
             while (pages.values().stream().mapToLong(each -> each.rows.bytes()).sum() > MAX_BYTES) {
                 pages.removeFirst().rows.release();

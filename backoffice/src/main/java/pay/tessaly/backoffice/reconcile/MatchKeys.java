@@ -100,7 +100,7 @@ record MatchKeys(References references, int founded, Books books) {
 
     /** @param recordKey that of the history's record which lists it */
     long of(Booked booked, String recordKey) {
-        long fingerprint = booked.movement().fingerprint();
+        long fingerprint = booked.fingerprint();
         if (!books.level().atLeast(FeatureLevel.V0_4)) {
             return fingerprint;
         }

@@ -8,6 +8,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
@@ -31,10 +32,10 @@ public record Term(Field field, String text) implements Encodable {
     }
 
     long hash() {
-        return hash(field, text);
+        return hash(field, Text.of(text));
     }
 
-    static long hash(Field field, String text) {
+    static long hash(Field field, Text text) {
         return HashRange.hash(text) * (2L * field.ordinal() + 1);
     }
 
@@ -49,15 +50,15 @@ public record Term(Field field, String text) implements Encodable {
         };
     }
 
-    static void forEachOf(Encodable subject, BiConsumer<Field, String> action) {
+    static void forEachOf(Encodable subject, BiConsumer<Field, Text> action) {
         switch (subject) {
             case Checkout checkout -> {
-                action.accept(Field.SHOPPER, checkout.order().shopper());
+                action.accept(Field.SHOPPER, checkout.order().shopperText());
                 CheckoutSteps steps = checkout.steps();
                 offer(steps.authorization(), action);
                 Challenge challenge = checkout.challenge();
                 if (challenge != null) {
-                    action.accept(Field.OPERATION, challenge.operation());
+                    action.accept(Field.OPERATION, Text.of(challenge.operation()));
                 }
                 offer(steps.voiding(), action);
                 for (int leg = 0; leg < checkout.order().legCount(); leg++) {
@@ -66,25 +67,27 @@ public record Term(Field field, String text) implements Encodable {
                 }
             }
             case Refund refund -> {
-                action.accept(Field.REFUNDS_OF, Saga.ownerOf(refund.key()));
+                action.accept(Field.REFUNDS_OF, Text.of(Saga.ownerOf(refund.key())));
                 offer(refund.step(), action);
             }
             case LateFact fact
             when !fact.booked().checkout().isEmpty() ->
-                action.accept(Field.OPERATION, fact.booked().movement().id());
+                action.accept(Field.OPERATION, fact.booked().operation());
             default -> {}
         }
     }
 
-    private static void offer(Step step, BiConsumer<Field, String> action) {
-        if (!step.operation().isEmpty()) {
-            action.accept(Field.OPERATION, step.operation());
+    private static void offer(Step step, BiConsumer<Field, Text> action) {
+        Text operation = step.operationText();
+        if (!operation.isEmpty()) {
+            action.accept(Field.OPERATION, operation);
         }
     }
 
     boolean isIn(Encodable subject) {
         boolean[] found = {false};
-        forEachOf(subject, (its, value) -> found[0] |= its == field && value.equals(text));
+        Text wanted = Text.of(text);
+        forEachOf(subject, (its, value) -> found[0] |= its == field && value.equals(wanted));
         return found[0];
     }
 

@@ -20,13 +20,13 @@ final class History implements ShardHistory {
     private static final int GROWTH = 4;
 
     /** Many scans want only a few records. */
-private static final int FIRST_SCAN_BYTES = 8 << 10;
+    private static final int FIRST_SCAN_BYTES = 8 << 10;
 
     private final HistoryFile stored;
     private final Jobs jobs;
     private final Encoder record = new Encoder();
     private final HistoryTail tail;
-private final HistoryCache cache;
+    private final HistoryCache cache;
     private final EvictedRecords evicted;
     private final KeyHash.Records candidates = this::readIfOf;
 
@@ -41,7 +41,6 @@ private final HistoryCache cache;
     private long recentFrom;
     private int uncountedKeys;
     private long syncedUpTo;
-    
 
     /** For a history of which nothing is evicted. */
     History(HistoryFile stored, Jobs jobs, long end) {
@@ -58,7 +57,7 @@ private final HistoryCache cache;
         recentFrom = end;
         syncedUpTo = end;
         tail = new HistoryTail(end);
-cache = new HistoryCache(stored);
+        cache = new HistoryCache(stored);
     }
 
     @Override
@@ -122,10 +121,11 @@ cache = new HistoryCache(stored);
             return evicted.read(position);
         }
         Item item = HistoryFile.next(new Decoder(cache.recordAt(position, writtenEnd())), position);
-for (int bytes = USUAL_RECORD_BYTES;
+        for (int bytes = USUAL_RECORD_BYTES;
                 item == null && bytes < GROWTH * HistoryFile.MAX_RECORD_BYTES;
                 bytes *= GROWTH) {
-            item = HistoryFile.next(new Decoder(stored.read(position, (int) Math.min(bytes, writtenEnd() - position))), position);
+            item = HistoryFile.next(
+                    new Decoder(stored.read(position, (int) Math.min(bytes, writtenEnd() - position))), position);
         }
         return item;
     }
@@ -232,7 +232,7 @@ for (int bytes = USUAL_RECORD_BYTES;
         long end = end();
         syncedUpTo = end;
         tail.dropIfUnread();
-cache.dropIfUnread();
+        cache.dropIfUnread();
         RecentKeys keys = recent;
         earlier = keys;
         isEarlierIndexed = false;

@@ -31,7 +31,9 @@ final class HistoryCache {
         int from = (int) (position % BLOCK_BYTES);
         byte[] bytes = (block + 1) * BLOCK_BYTES <= writtenEnd ? find(block) : null;
         int end = bytes == null ? Frames.NONE : Frames.end(bytes, from, BLOCK_BYTES);
-        return bytes == null || end == Frames.NONE ? new byte[0] : stored.toPlain(Arrays.copyOfRange(bytes, from, end), position);
+        return bytes == null || end == Frames.NONE
+                ? new byte[0]
+                : stored.toPlain(Arrays.copyOfRange(bytes, from, end), position);
     }
 
     private byte @Nullable [] find(long block) {

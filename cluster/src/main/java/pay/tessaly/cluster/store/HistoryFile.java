@@ -69,10 +69,14 @@ final class HistoryFile {
     }
 
     /** From anywhere. */
-    byte[] readAsStored(long position, int length) { return file.read(position, length); }
+    byte[] readAsStored(long position, int length) {
+        return file.read(position, length);
+    }
 
     /** In place. A record that was read before the scrubber rewrote it comes out as damaged. */
-    byte[] toPlain(byte[] records, long position) { return checksums.toPlain(records, position); }
+    byte[] toPlain(byte[] records, long position) {
+        return checksums.toPlain(records, position);
+    }
 
     void write(long position, byte[] records, int length) {
         file.write(position, checksums.toStored(records, length, position), length);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
@@ -69,11 +70,16 @@ class HistoryTest {
         }
         history.flush();
 
-        int[] numbers = new SplittableRandom(1).ints(20_000, first, positions.size()).toArray();
-        List<Decoder> values = Arrays.stream(numbers).mapToObj(number -> history.read(positions.get(number)).value()).toList();
+        int[] numbers =
+                new SplittableRandom(1).ints(20_000, first, positions.size()).toArray();
+        List<Decoder> values = Arrays.stream(numbers)
+                .mapToObj(number -> history.read(positions.get(number)).value())
+                .toList();
 
         assertThat(values.stream().map(Decoder::text).toList())
-                .isEqualTo(Arrays.stream(numbers).mapToObj(number -> number + "x".repeat(number % 900)).toList());
+                .isEqualTo(Arrays.stream(numbers)
+                        .mapToObj(number -> number + "x".repeat(number % 900))
+                        .toList());
     }
 
     private void overwrite(long position, byte[] bytes) {

@@ -7,12 +7,13 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.EndedLeg;
-import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.journal.Currencies;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
@@ -24,9 +25,44 @@ import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Stored;
 
 /** A movement that this shard has on record, and whom it concerns. A payout has no checkout. */
-public record Booked(Movement movement, String checkout, String seller, GatewayNumber gateway) implements Encodable {
+public record Booked(
+        Text operation,
+        Movement.Type type,
+        String currency,
+        long amount,
+        String parent,
+        String detail,
+        String checkout,
+        Text sellerText,
+        GatewayNumber gateway)
+        implements Encodable {
+    public Booked(Movement movement, String checkout, String seller, GatewayNumber gateway) {
+        this(
+                Text.of(movement.id()),
+                movement.type(),
+                movement.currency(),
+                movement.amount(),
+                movement.parent(),
+                movement.detail(),
+                checkout,
+                Text.of(seller),
+                gateway);
+    }
+
     public Booked(Movement movement, String checkout, String seller) {
         this(movement, checkout, seller, GatewayNumber.BY_HASH);
+    }
+
+    public Movement movement() {
+        return new Movement(operation.toString(), type, currency, amount, parent, detail);
+    }
+
+    public long fingerprint() {
+        return Movement.fingerprint(operation, type, currency, amount);
+    }
+
+    public String seller() {
+        return sellerText.toString();
     }
 
     /** Its gateway's place in the list, if it has an {@link #owner}. */
@@ -36,12 +72,12 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
 
     /** The id that decides which checkout shard has it. */
     public String subject() {
-        return checkout.isEmpty() ? movement.id() : checkout;
+        return checkout.isEmpty() ? operation.toString() : checkout;
     }
 
     /** See {@link OperationRef#owner}. It is empty for what concerns the platform alone. */
     public String owner() {
-        return checkout.isEmpty() ? seller : checkout;
+        return checkout.isEmpty() ? seller() : checkout;
     }
 
     /** Lists the movements in a record of the history that the feed has a row for. Over the whole history, each is listed once. */
@@ -61,7 +97,7 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
             }
             case Stored.LATE_FACT -> {
                 Booked fact = LateFact.read(item.value()).booked();
-                if (!fact.movement.type().isFailure()) {
+                if (!fact.type.isFailure()) {
                     action.accept(fact);
                 }
             }
@@ -115,9 +151,9 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
     }
 
     private static void forEachIn(Checkout checkout, int leg, Consumer<Booked> action) {
-        Order.Leg sold = checkout.sold(leg);
-        String currency = checkout.order().currency();
-        long amount = sold.card();
+        Text seller = checkout.order().seller(leg);
+        String currency = Currencies.code(checkout.order().currencyText());
+        long amount = checkout.soldCard(leg);
         CheckoutSteps steps = checkout.steps();
         offer(
                 steps.capture(leg),
@@ -125,7 +161,7 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
                 currency,
                 amount,
                 checkout.key(),
-                sold.seller(),
+                seller,
                 checkout.gateway(),
                 action);
         offer(
@@ -134,7 +170,7 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
                 currency,
                 amount,
                 checkout.key(),
-                sold.seller(),
+                seller,
                 checkout.gateway(),
                 action);
     }
@@ -148,7 +184,7 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
                         refund.currency(),
                         refund.shares().card(),
                         Saga.ownerOf(saga.key()),
-                        refund.seller(),
+                        Text.of(refund.seller()),
                         refund.gateway(),
                         action);
             case Payout payout ->
@@ -158,7 +194,7 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
                         payout.currency(),
                         payout.amount(),
                         "",
-                        Saga.ownerOf(saga.key()),
+                        Text.of(Saga.ownerOf(saga.key())),
                         payout.gateway(),
                         action);
             default -> {}
@@ -171,22 +207,19 @@ public record Booked(Movement movement, String checkout, String seller, GatewayN
             String currency,
             long amount,
             String checkout,
-            String seller,
+            Text seller,
             GatewayNumber gateway,
             Consumer<Booked> action) {
         if (step.hasSucceeded()) {
             action.accept(new Booked(
-                    new Movement(step.operation(), type, currency, amount - step.withheld(), ""),
-                    checkout,
-                    seller,
-                    gateway));
+                    step.operationText(), type, currency, amount - step.withheld(), "", "", checkout, seller, gateway));
         }
     }
 
     @Override
     public void write(Encoder out) {
-        movement.write(out);
-        Origin.UNKNOWN.at(gateway).writeIfKnown(out).text(checkout).text(seller);
+        movement().write(out);
+        Origin.UNKNOWN.at(gateway).writeIfKnown(out).text(checkout).text(seller());
     }
 
     public static Booked read(Decoder in) {
