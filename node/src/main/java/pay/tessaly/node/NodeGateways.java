@@ -70,8 +70,11 @@ final class NodeGateways {
 
     private static List<Lease> declaredIn(Placement placement) {
         return GatewayRoster.in(placement.settings()).all().stream()
-                .map(entry ->
-                        Lease.declared(entry.rate(), 0, 0, placement.members().size()))
+                .map(entry -> Lease.declared(
+                        entry.rates().all(),
+                        entry.rates().refunds(),
+                        entry.rates().payouts(),
+                        placement.members().size()))
                 .toList();
     }
 

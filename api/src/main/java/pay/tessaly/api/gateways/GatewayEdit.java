@@ -20,8 +20,8 @@ import pay.tessaly.http.WebUrls;
 
 /** What one request says of a gateway. A field that it leaves out stays as it is. */
 final class GatewayEdit {
-    private static final Set<String> FIELDS =
-            Set.of("url", "key", "webhook_secret", "state", "key_ttl_s", "profile", "rate");
+    private static final Set<String> FIELDS = Set.of(
+            "url", "key", "webhook_secret", "state", "key_ttl_s", "profile", "rate", "refund_rate", "payout_rate");
     private static final int MAX_CHARS = 2000;
     private static final long USUAL_KEY_TTL_S = 24 * 3600;
     private static final long MAX_KEY_TTL_S = 3650 * USUAL_KEY_TTL_S;
@@ -113,7 +113,12 @@ final class GatewayEdit {
                 sealed(body.has("webhook_secret") ? secret() : null, before.sealedSecret()),
                 keyTtlMs,
                 profile,
-                (int) body.whole("rate", 0, MAX_RATE, before.rate()));
+                new GatewayEntry.Rates(
+                        (int) body.whole("rate", 0, MAX_RATE, before.rates().all()),
+                        (int) body.whole(
+                                "refund_rate", 0, MAX_RATE, before.rates().refunds()),
+                        (int) body.whole(
+                                "payout_rate", 0, MAX_RATE, before.rates().payouts())));
     }
 
     private GatewayEntry blank(GatewayRoster roster) {
@@ -137,7 +142,7 @@ final class GatewayEdit {
                 "",
                 1000 * USUAL_KEY_TTL_S,
                 GatewayProfile.STANDARD,
-                0);
+                GatewayEntry.Rates.NONE);
     }
 
     /** A repeat changes nothing. */

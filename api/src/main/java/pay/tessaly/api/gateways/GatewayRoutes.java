@@ -195,13 +195,19 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
                         "needs_webhook_secret", entry.sealedSecret().equals(GatewayEntry.DISTRUSTED))
                 .writeNumberProperty("key_ttl_s", terms.keyTtlMs() / 1000);
         terms.profile().write("profile", json);
-        if (entry.rate() > 0) {
-            json.writeNumberProperty("rate", entry.rate());
-        }
+        writeRate("rate", entry.rates().all(), json);
+        writeRate("refund_rate", entry.rates().refunds(), json);
+        writeRate("payout_rate", entry.rates().payouts(), json);
         String problem = gateways.apply(reactor)
                 .at(entry.place())
                 .health()
                 .problem(reactor.loop().nowMs());
         Json.optional(json.writeBooleanProperty("healthy", problem.isEmpty()), "problem", problem);
+    }
+
+    private static void writeRate(String name, int perS, JsonGenerator json) {
+        if (perS > 0) {
+            json.writeNumberProperty(name, perS);
+        }
     }
 }

@@ -43,6 +43,8 @@ schemas:
       key_ttl_s: {type: integer, minimum: 40, description: How long it remembers an idempotency key. The default is 86400.}
       profile: {$ref: GatewayProfile}
       rate: {type: integer, minimum: 0, maximum: 100000000, description: The requests a second that it takes from the whole cluster. 0 declares none.}
+      refund_rate: {type: integer, minimum: 0, maximum: 100000000, description: The refunds a second that it takes. They also count towards rate. 0 declares none.}
+      payout_rate: {type: integer, minimum: 0, maximum: 100000000, description: The payouts a second that it takes. They also count towards rate. 0 declares none.}
   Gateway:
     type: object
     required: [name, number, state, url, takes_plain_orders, needs_webhook_secret, key_ttl_s, profile, healthy]
@@ -56,6 +58,8 @@ schemas:
       key_ttl_s: {type: integer}
       profile: {$ref: GatewayProfile}
       rate: {type: integer}
+      refund_rate: {type: integer}
+      payout_rate: {type: integer}
       healthy: {type: boolean, description: As the node that answers sees it.}
       problem: {type: string}
   Gateways:

@@ -44,7 +44,19 @@ public final class GatewaysCommand extends RemoteCommand {
                             paramLabel = "N",
                             description = "The requests a second that it takes, or 0 for none declared.")
                     @Nullable
-                    Long rate)
+                    Long rate,
+            @Option(
+                            names = "--refund-rate",
+                            paramLabel = "N",
+                            description = "The refunds a second that it takes, or 0.")
+                    @Nullable
+                    Long refundRate,
+            @Option(
+                            names = "--payout-rate",
+                            paramLabel = "N",
+                            description = "The payouts a second that it takes, or 0.")
+                    @Nullable
+                    Long payoutRate)
             throws InterruptedException {
         put(
                 name,
@@ -60,7 +72,11 @@ public final class GatewaysCommand extends RemoteCommand {
                         "profile",
                         profile == null ? null : read(profile),
                         "rate",
-                        rate));
+                        rate,
+                        "refund_rate",
+                        refundRate,
+                        "payout_rate",
+                        payoutRate));
     }
 
     private static JsonNode read(Path profile) {

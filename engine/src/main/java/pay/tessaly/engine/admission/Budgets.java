@@ -1,5 +1,7 @@
 package pay.tessaly.engine.admission;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,8 +27,8 @@ import pay.tessaly.engine.admission.CallCounts.Count;
 public final class Budgets implements Topic<CallCounts> {
     private static final long ROUND_MS = 200;
 
-    /** Those that didn't answer are called apart, once in so many rounds, so that no round waits for a dead node twice. */
-    private static final int ROUNDS_PER_ROLL_CALL = 5;
+    /** Those that didn't answer are called apart, this often, so that no round waits for a dead node twice. */
+    private static final long ROLL_CALL_MS = 1000;
 
     /** The nodes that would become the owner double in this time, so that few of a thousand do before they hear of the first. */
     private static final long STAGGER_MS = 40;
@@ -47,69 +49,81 @@ public final class Budgets implements Topic<CallCounts> {
         this.declared = declared;
     }
 
-    public GatewayCapacity at(int place) {
+    public GatewayBudget at(int place) {
         return byPlace.computeIfAbsent(place, Rounds::new).budget;
     }
 
     private final class Rounds {
         final int place;
-        final GatewayCapacity budget;
+        final GatewayBudget budget;
         final Set<String> absent = new TreeSet<>();
 
         /** Null unless this node is the owner. */
         @Nullable
         Ratekeeper keeper;
 
-        long neededMs;
+        long neededMs = Long.MIN_VALUE;
+        long nextRollCallMs = Long.MIN_VALUE;
+        long heardMostMs;
 
         Rounds(int place) {
             this.place = place;
-            budget =
-                    new GatewayCapacity(() -> declared.apply(place), () -> loop.execute(this::standSoon), loop.nowMs());
+            budget = new GatewayBudget(() -> declared.apply(place), () -> loop.execute(this::standSoon), loop.nowMs());
         }
 
         void standSoon() {
-            if (loop.nowMs() - GatewayCapacity.OWNERLESS_MS > neededMs || neededMs == 0) {
+            if (loop.nowMs() - GatewayBudget.OWNERLESS_MS > neededMs) {
                 neededMs = loop.nowMs();
                 int rank = loop.random().nextInt(Math.max(1, members().size()));
                 loop.schedule(STAGGER_MS * (Integer.SIZE - Integer.numberOfLeadingZeros(rank)), () -> {
                     if (budget.isOwnerless(loop.nowMs())) {
                         keeper = new Ratekeeper(budget.lease());
-                        run(keeper, budget.lease(), 0, loop.nowMs());
+                        heardMostMs = loop.nowMs();
+                        run(keeper, budget.lease(), Long.MIN_VALUE);
                     }
                 });
             }
         }
 
-        /** The first round's counts are of an unknown time, so only its readings are used. */
-        void run(Ratekeeper own, Lease lease, int round, long lastMs) {
+        void run(Ratekeeper own, Lease lease, long lastMs) {
             long nowMs = loop.nowMs();
             if (!own.equals(keeper) || nowMs - neededMs > RateController.STRAYS_FOR_MS) {
                 return;
             }
-            if (round % ROUNDS_PER_ROLL_CALL == 0 && !absent.isEmpty()) {
-                absent.removeIf(name -> view.newest().member(name) == null);
-                absent.forEach(name -> tree.ask(
-                        Budgets.this,
-                        _ -> {},
-                        List.of(name),
-                        back -> loop.execute(() -> back.answered().forEach(absent::remove))));
-            }
-            List<String> asked =
-                    members().stream().filter(name -> !absent.contains(name)).toList();
+            List<String> asked = new ArrayList<>(members());
+            asked.removeAll(absent);
+            // Its neighbours head the tree, so that a dead zone doesn't hide all nodes from every owner.
+            Collections.rotate(asked, -asked.indexOf(self));
             tree.ask(Budgets.this, out -> lease.write(out.number(place).text(self)), asked, result -> {
+                int nodes = result.answered().size();
                 absent.addAll(asked);
                 result.answered().forEach(absent::remove);
-                CallCounts total = result.answer();
-                Lease least = declared.apply(place);
-                neededMs =
-                        total.sum(least.limitsAny() ? Count.SENT : Count.REFUSED, Priority.ALL) > 0 ? nowMs : neededMs;
-                int nodes = result.answered().size();
-                Lease next = round == 0
-                        ? new Lease(lease.whole(), lease.lanes(), nodes, total)
-                        : own.next(total, nodes, nowMs - lastMs, least);
-                loop.schedule(Math.max(0, nowMs + ROUND_MS - loop.nowMs()), () -> run(own, next, round + 1, nowMs));
+                callAbsent();
+                Lease most = declared.apply(place);
+                neededMs = result.answer().sum(most.limitsAny() ? Count.SENT : Count.REFUSED, Priority.ALL) > 0
+                        ? nowMs
+                        : neededMs;
+                heardMostMs = 2 * nodes > members().size() ? nowMs : heardMostMs;
+                // The first round only starts the counts. And nodes that have just fallen silent still spend their
+                // shares.
+                boolean waits = lastMs == Long.MIN_VALUE
+                        || (heardMostMs < nowMs && nowMs < heardMostMs + 2 * GatewayBudget.OWNERLESS_MS);
+                Lease next = waits ? lease : own.next(result.answer(), nodes, nowMs - lastMs, most);
+                loop.schedule(Math.max(0, nowMs + ROUND_MS - loop.nowMs()), () -> run(own, next, nowMs));
             });
+        }
+
+        void callAbsent() {
+            if (loop.nowMs() >= nextRollCallMs) {
+                nextRollCallMs = loop.nowMs() + ROLL_CALL_MS;
+                absent.removeIf(name -> view.newest().member(name) == null);
+                List.copyOf(absent)
+                        .forEach(name -> tree.ask(
+                                Budgets.this,
+                                _ -> {},
+                                List.of(name),
+                                back -> back.answered().forEach(absent::remove)));
+            }
         }
     }
 

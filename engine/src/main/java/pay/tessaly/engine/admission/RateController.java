@@ -18,6 +18,10 @@ final class RateController {
     private static final double FULL_SHARE = 0.04;
 
     private static final double CUT = 0.9;
+
+    /** By then the owners that this one doesn't hear have cut their rates too. */
+    private static final int VAIN_CUTS_ALONE = 5;
+
     private static final int SAMPLE_REQUESTS = 20;
     private static final long SAMPLE_MS = 400;
 
@@ -81,8 +85,9 @@ final class RateController {
      * @param judged those whose refusals speak of this rate
      * @param excusedShare the share of refusals that has another cause
      * @param lagMs how long after a cut refusals may still be of requests from before it
+     * @param isOfMost whether most nodes took part. If not, refusals may go on for the others' excess
      */
-    record Round(long ms, long taken, long judged, long refused, double excusedShare, long lagMs) {}
+    record Round(long ms, long taken, long judged, long refused, double excusedShare, long lagMs, boolean isOfMost) {}
 
     void observe(Round round) {
         boolean showsCut = sinceCutMs > round.lagMs;
@@ -114,12 +119,13 @@ final class RateController {
         boolean takesNothing = taken <= FULL_SHARE * refused;
         // Chance moves both this sample and the one that showed the share of strays.
         double deviation = Math.sqrt(2 + excused * (1 + Lease.part(judged, amongStrays)));
-        double tolerated =
-                excused + (isTest ? FULL_SHARE / 4 * judged + 1.5 * deviation : FULL_SHARE * judged + 3 * deviation);
+        double tolerated = excused
+                + (isTest && round.isOfMost ? FULL_SHARE / 4 : FULL_SHARE) * judged
+                + (isTest || !round.isOfMost ? 1.5 : 3) * deviation;
         double harmless = Double.isFinite(perS) ? 0 : OVERLOAD_SHARE * judged + 3 * deviation;
         if (round.refused > 0 && (refused > Math.max(tolerated, harmless) || takesNothing)) {
             isDown = takesNothing;
-            cut(isTest && !takesNothing && refused / judged > lastShare / 3, strayShare);
+            cut(isTest && !takesNothing && refused / judged > lastShare / 3, strayShare, round.isOfMost);
         } else if (sampleMs >= LONGEST_SAMPLE_MS) {
             isSampling = false;
             // Under a limit some refusals are for the rate, so only a lower share is believed.
@@ -144,7 +150,7 @@ final class RateController {
         }
     }
 
-    private void cut(boolean wasVain, double strayShare) {
+    private void cut(boolean wasVain, double strayShare, boolean isOfMost) {
         lastTakenPerS = Math.max(0, 1000 * taken / sampleMs);
         lastShare = refused / judged;
         vainCuts = wasVain ? vainCuts + 1 : 0;
@@ -154,7 +160,8 @@ final class RateController {
         isSampling = false;
         sinceCutMs = 0;
         // One vain cut may be a capacity that has fallen, unless there were strays just before.
-        if (vainCuts > (strayShare == 0 && sinceStraysMs < 2 * STRAYS_FOR_MS ? 0 : 1)) {
+        int needed = strayShare == 0 && sinceStraysMs < 2 * STRAYS_FOR_MS ? 1 : 2;
+        if (vainCuts >= (isOfMost ? needed : VAIN_CUTS_ALONE)) {
             amongStrays = judged;
             strays = refused;
             sinceStraysMs = 0;

@@ -53,10 +53,11 @@ final class Ratekeeper {
     Lease next(CallCounts total, int nodes, long elapsedMs, Lease declared) {
         long refused = total.sum(REFUSED, Priority.ALL);
         long lagMs = total.sum(REFUSAL_MS, Priority.ALL) / Math.max(1, refused);
+        boolean isOfMost = 2 * nodes > declared.nodes();
         long sales = total.sum(SENT, Priority.SALES);
         long refusedSales = total.sum(REFUSED, Priority.SALES);
         long taken = total.sum(SENT, Priority.ALL) - refused;
-        whole.observe(new RateController.Round(elapsedMs, taken, sales, refusedSales, 0, lagMs));
+        whole.observe(new RateController.Round(elapsedMs, taken, sales, refusedSales, 0, lagMs, isOfMost));
         double salesShare = Lease.part((double) refusedSales, (double) sales);
         Limit[] limits = new Limit[lanes.size()];
         for (Priority each : Priority.ALL) {
@@ -64,7 +65,8 @@ final class Ratekeeper {
             if (!Priority.SALES.contains(each)) {
                 long sent = total.get(SENT, each);
                 long own = total.get(REFUSED, each);
-                lane.rate.observe(new RateController.Round(elapsedMs, sent - own, sent, own, salesShare, lagMs));
+                lane.rate.observe(
+                        new RateController.Round(elapsedMs, sent - own, sent, own, salesShare, lagMs, isOfMost));
             }
             double capacityPerS =
                     lane.capacityPerS(total.get(REFUSED_AT_ONCE, each), total.get(SETTLED, each), elapsedMs);

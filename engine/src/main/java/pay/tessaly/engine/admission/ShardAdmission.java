@@ -66,11 +66,11 @@ public final class ShardAdmission {
         return untilMs != null && loop.nowMs() < untilMs;
     }
 
-    public @Nullable Answer checkout(String id, Order order, GatewayCapacity gateway) {
+    public @Nullable Answer checkout(String id, Order order, GatewayBudget gateway) {
         if (redeem(id)) {
             return null;
         }
-        long timeoutMs = order.manualCapture() ? GatewayCapacity.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
+        long timeoutMs = order.manualCapture() ? GatewayBudget.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
         int captures = Crowd.capturesOf(order);
         String crowded = order.threeDSecure() == null
                 ? null
@@ -81,17 +81,17 @@ public final class ShardAdmission {
     }
 
     /** The capture of a hold. Its goods may be shipped, so it must never time out in our own queue. */
-    public @Nullable Answer capture(Checkout hold, GatewayCapacity gateway) {
+    public @Nullable Answer capture(Checkout hold, GatewayBudget gateway) {
         return capture(hold, gateway, hold.order().legCount(), hold.order().timeoutS() * 1000L);
     }
 
     /** The capture of one leg, which has no timeout of its own. */
-    public @Nullable Answer captureLeg(Checkout hold, GatewayCapacity gateway) {
-        return capture(hold, gateway, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer captureLeg(Checkout hold, GatewayBudget gateway) {
+        return capture(hold, gateway, 1, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** Captures that are asked for before the shopper has passed come with the crowd's, in so far as it doesn't count them yet. */
-    private @Nullable Answer capture(Checkout hold, GatewayCapacity gateway, int legs, long timeoutMs) {
+    private @Nullable Answer capture(Checkout hold, GatewayBudget gateway, int legs, long timeoutMs) {
         boolean swellsCrowd = hold.order().threeDSecure() != null
                 && hold.phase() == Checkout.Phase.AUTHORIZING
                 && Crowd.callsOf(Crowd.capturesOf(hold) + legs) > Crowd.callsOf(0);
@@ -99,31 +99,31 @@ public final class ShardAdmission {
         return crowded != null ? Answer.overloaded(crowded) : admit(false, gateway, Work.CAPTURE, legs, timeoutMs);
     }
 
-    public @Nullable Answer refunds(GatewayCapacity gateway, int count) {
-        return admit(true, gateway, Work.REFUND, count, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer refunds(GatewayBudget gateway, int count) {
+        return admit(true, gateway, Work.REFUND, count, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** One that a client asks for. */
-    public @Nullable Answer payout(GatewayCapacity gateway) {
-        return admit(true, gateway, Work.PAYOUT, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer payout(GatewayBudget gateway) {
+        return admit(true, gateway, Work.PAYOUT, 1, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** The cancel of a hold. */
-    public @Nullable Answer cancel(GatewayCapacity gateway) {
-        return admit(false, gateway, Work.CANCEL, 1, GatewayCapacity.FINAL_WITHIN_MS);
+    public @Nullable Answer cancel(GatewayBudget gateway) {
+        return admit(false, gateway, Work.CANCEL, 1, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** How many voids of expired holds may start now. They are accepted work, so no cap stops them. Ask again soon, since it starts slowly. */
-    public int takeSpare(GatewayCapacity gateway, int wanted) {
+    public int takeSpare(GatewayBudget gateway, int wanted) {
         return takeSpare(List.of(gateway), Work.EXPIRY, wanted);
     }
 
     /** The same, for a run's payouts, which are new work. */
-    public int takeSpareForRun(List<GatewayCapacity> gateways, int wanted) {
+    public int takeSpareForRun(List<GatewayBudget> gateways, int wanted) {
         return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(gateways, Work.RUN, wanted) : 0;
     }
 
-    private int takeSpare(List<GatewayCapacity> gateways, Work work, int wanted) {
+    private int takeSpare(List<GatewayBudget> gateways, Work work, int wanted) {
         boolean slow = leader.backlogMs() > PendingWrites.TARGET_DELAY_MS / 2;
         if (wanted <= 0 || (slow && loop.nowMs() < nextSlowStepMs)) {
             return 0;
@@ -138,7 +138,7 @@ public final class ShardAdmission {
         return granted;
     }
 
-    private @Nullable Answer admit(boolean newSaga, GatewayCapacity gateway, Work work, int calls, long timeoutMs) {
+    private @Nullable Answer admit(boolean newSaga, GatewayBudget gateway, Work work, int calls, long timeoutMs) {
         String why = whyFull(newSaga);
         if (why == null) {
             why = gateway.admit(work, calls, timeoutMs, loop.nowMs());

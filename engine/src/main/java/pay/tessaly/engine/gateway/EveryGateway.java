@@ -78,11 +78,13 @@ public record EveryGateway(Gateways gateways, boolean asksRetired) {
         Map<Integer, Answer> answers = new TreeMap<>();
         asked.stream()
                 .map(GatewayEntry::place)
-                .forEach(place -> ask.accept(place, answer -> {
-                    answers.put(place, answer);
-                    if (answers.size() == asked.size()) {
-                        then.accept(List.copyOf(answers.values()));
-                    }
-                }));
+                .forEach(place -> gateways.at(place)
+                        .readInTurn(observer -> ask.accept(place, answer -> {
+                            observer.accept(answer.result);
+                            answers.put(place, answer);
+                            if (answers.size() == asked.size()) {
+                                then.accept(List.copyOf(answers.values()));
+                            }
+                        })));
     }
 }

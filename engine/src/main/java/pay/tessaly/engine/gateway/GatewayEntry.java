@@ -16,7 +16,6 @@ import tools.jackson.databind.JsonNode;
  * @param sealedKey empty for {@code TPAY_GATEWAY_KEY}
  * @param sealedSecret signs its callbacks. Empty for the cluster's secret, and {@link #DISTRUSTED} for none
  * @param keyTtlMs 0 for the node's own
- * @param rate the requests a second that it is declared to take, or 0
  */
 public record GatewayEntry(
         int place,
@@ -27,7 +26,7 @@ public record GatewayEntry(
         String sealedSecret,
         long keyTtlMs,
         @Nullable GatewayProfile profile,
-        int rate) {
+        Rates rates) {
     public static final String PREFIX = "gateway/";
     public static final String DISTRUSTED = "?";
 
@@ -42,9 +41,14 @@ public record GatewayEntry(
         CLOSED
     }
 
+    /** The requests a second that it is declared to take from the whole cluster. 0 declares none. */
+    public record Rates(int all, int refunds, int payouts) {
+        public static final Rates NONE = new Rates(0, 0, 0);
+    }
+
     /** One of {@code --gateway} that nobody has said anything else of. */
     public static GatewayEntry ofFlag(int place) {
-        return new GatewayEntry(place, usualName(place), State.ACTIVE, "", "", "", 0, null, 0);
+        return new GatewayEntry(place, usualName(place), State.ACTIVE, "", "", "", 0, null, Rates.NONE);
     }
 
     static String usualName(int place) {
@@ -64,12 +68,12 @@ public record GatewayEntry(
     }
 
     public GatewayEntry in(State other) {
-        return new GatewayEntry(place, name, other, url, sealedKey, sealedSecret, keyTtlMs, profile, rate);
+        return new GatewayEntry(place, name, other, url, sealedKey, sealedSecret, keyTtlMs, profile, rates);
     }
 
     /** For a restored cluster, since its secret may have leaked and been replaced after the backup. */
     public GatewayEntry distrusted() {
-        return new GatewayEntry(place, name, state, url, sealedKey, DISTRUSTED, keyTtlMs, profile, rate);
+        return new GatewayEntry(place, name, state, url, sealedKey, DISTRUSTED, keyTtlMs, profile, rates);
     }
 
     /** Whether a request goes to the same address, with the same key. */
@@ -85,7 +89,9 @@ public record GatewayEntry(
                     .writeStringProperty("key", sealedKey)
                     .writeStringProperty("secret", sealedSecret)
                     .writeNumberProperty("key_ttl_ms", keyTtlMs)
-                    .writeNumberProperty("rate", rate);
+                    .writeNumberProperty("rate", rates.all)
+                    .writeNumberProperty("refund_rate", rates.refunds)
+                    .writeNumberProperty("payout_rate", rates.payouts);
             if (profile != null) {
                 profile.write("profile", json);
             }
@@ -104,6 +110,9 @@ public record GatewayEntry(
                 json.path("secret").asString(),
                 json.path("key_ttl_ms").asLong(),
                 json.has("profile") ? GatewayProfile.of(json.path("profile")) : null,
-                json.path("rate").asInt());
+                new Rates(
+                        json.path("rate").asInt(),
+                        json.path("refund_rate").asInt(0),
+                        json.path("payout_rate").asInt(0)));
     }
 }

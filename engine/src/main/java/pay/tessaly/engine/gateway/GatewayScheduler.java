@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,7 +11,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.CallCounts.Count;
 import pay.tessaly.engine.admission.CallCounts.State;
-import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.admission.GatewayBudget;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.CallMeters;
@@ -21,7 +22,7 @@ import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
- * All of one reactor's calls to one gateway pass here. It sends each at once or queues it for the node's {@link GatewayCapacity}, and
+ * All of one reactor's calls to one gateway pass here. It sends each at once or queues it for the node's {@link GatewayBudget}, and
  * tells that what became of them.
  */
 public final class GatewayScheduler {
@@ -47,7 +48,7 @@ public final class GatewayScheduler {
     private final int place;
     private final GatewayHealth health;
     private final CallMeters callMeters = new CallMeters();
-    private final GatewayCapacity capacity;
+    private final GatewayBudget budget;
     private final CallTimeouts timeouts;
     private final Meters meters;
     private final Set<InFlightCall> unknown = new HashSet<>();
@@ -67,7 +68,7 @@ public final class GatewayScheduler {
             Loop loop,
             Gateway gateway,
             int place,
-            GatewayCapacity capacity,
+            GatewayBudget budget,
             GatewayHealth health,
             CallTimeouts timeouts,
             LongSupplier agreedKeyTtlMs,
@@ -76,7 +77,7 @@ public final class GatewayScheduler {
         this.gateway = gateway;
         this.place = place;
         this.health = health;
-        this.capacity = capacity;
+        this.budget = budget;
         this.timeouts = timeouts;
         this.meters = meters;
         setKeyTtl(agreedKeyTtlMs.getAsLong());
@@ -105,8 +106,8 @@ public final class GatewayScheduler {
         return gateway;
     }
 
-    public GatewayCapacity capacity() {
-        return capacity;
+    public GatewayBudget budget() {
+        return budget;
     }
 
     public GatewayHealth health() {
@@ -164,7 +165,7 @@ public final class GatewayScheduler {
                 inFlightCall,
                 lane,
                 lane == Priority.CAPTURE
-                        && capacity.mustQueue(lane)
+                        && budget.mustQueue(lane)
                         && inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED);
     }
 
@@ -174,8 +175,8 @@ public final class GatewayScheduler {
     }
 
     private void sendInTurn(InFlightCall inFlightCall, Priority lane, boolean goesFirst) {
-        if (capacity.mustQueue(lane)) {
-            capacity.enqueue(lane, goesFirst, loop, () -> send(inFlightCall, lane));
+        if (budget.mustQueue(lane)) {
+            budget.enqueue(lane, goesFirst, loop, () -> send(inFlightCall, lane));
         } else {
             send(inFlightCall, lane);
         }
@@ -200,7 +201,7 @@ public final class GatewayScheduler {
 
     /** @param first whether it answers the call's first request */
     void observe(InFlightCall inFlightCall, GatewayResult gatewayResult, long askedMs, boolean first) {
-        long tookMs = loop.nowMs() - askedMs;
+        long tookMs = Math.max(0, loop.recentMs() - askedMs);
         note(priorityOf(inFlightCall), gatewayResult, tookMs);
         seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && gatewayResult.isOperation() ? 1 : 0;
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
@@ -234,7 +235,7 @@ public final class GatewayScheduler {
         if (!first && loop.wallMs() - sinceMs >= OVERDUE_MS && !inFlightCall.isPending()) {
             move(inFlightCall, State.OVERDUE);
             counts.refusedCallOf(lane, sinceMs);
-            if (lane.isTransfer() && sinceMs <= capacity.oldestRefusedMs(lane)) {
+            if (lane.isTransfer() && sinceMs <= budget.oldestRefusedMs(lane)) {
                 loop.schedule(retryAfterMs + RetrySchedule.pauseMs(0, loop.random()), inFlightCall::hurry);
             }
         }
@@ -246,7 +247,15 @@ public final class GatewayScheduler {
         observeRead(Priority.POLL, gatewayResult, askedMs);
     }
 
-    /** The same for one that has had its turn in this lane. */
+    /** For a read that belongs to no open call, and is safe whenever it leaves. It must show its answer to the observer. */
+    void readInTurn(Consumer<Consumer<GatewayResult>> read) {
+        budget.enqueue(Priority.SHOPPER_READ, false, loop, () -> {
+            long askedMs = loop.nowMs();
+            read.accept(answer -> observeRead(Priority.SHOPPER_READ, answer, askedMs));
+        });
+    }
+
+    /** For one that has had its turn in this lane. */
     void observeRead(Priority lane, GatewayResult gatewayResult, long askedMs) {
         counts.add(Count.SENT, lane, 1);
         note(lane, gatewayResult, loop.nowMs() - askedMs);
@@ -274,7 +283,7 @@ public final class GatewayScheduler {
     /** Searches for an operation that can't exist, since it has no owner, so that the gateway's health is known with no order at stake. */
     void probe() {
         long askedMs = loop.nowMs();
-        reportSoon();
+        counts().add(Count.OUT_OF_TURN, Priority.POLL, 1);
         seen.requests++;
         gateway.searchAny(new OperationRef(OperationRef.Kind.AUTHORIZATION, "", "", 1), (answer, _) -> {
             heard(answer, loop.nowMs() - askedMs);
@@ -357,7 +366,7 @@ public final class GatewayScheduler {
         reportDue = false;
         health.report(seen, loop.nowMs());
         seen = new GatewayHealth.Sightings();
-        capacity.report(counts, loop.nowMs());
+        budget.report(counts, loop.nowMs());
         counts.clear();
     }
 }

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -65,7 +64,7 @@ final class HoldSearch {
             closedUpTo = attempt;
             if (attempt == last.ref().attempt()) {
                 ifNoneIsLeft.run();
-            } else if (!scheduler.capacity().mustQueue(Priority.VOID)) {
+            } else if (scheduler.budget().sparePollsPerS() > 0) {
                 closeKeys(checkout, ifNoneIsLeft);
             }
         }));

@@ -87,7 +87,9 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
                 then.accept(Status.PENDING_AT_GATEWAY);
             }
         } else {
-            inFlightCall.scheduler.gateway().read(inFlightCall.call(), operation, gatewayResult -> {
+            GatewayScheduler scheduler = inFlightCall.scheduler;
+            scheduler.readInTurn(observer -> scheduler.gateway().read(inFlightCall.call(), operation, gatewayResult -> {
+                observer.accept(gatewayResult);
                 if (gatewayResult instanceof GatewayResult.Decided decided) {
                     inFlightCall.decide(decided.toOutcome(open));
                 }
@@ -99,7 +101,7 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
                                 Status.WRONG_OPERATION;
                             case GatewayResult.Nothing _, GatewayResult.Throttled _ -> Status.GATEWAY_SILENT;
                         });
-            });
+            }));
         }
     }
 

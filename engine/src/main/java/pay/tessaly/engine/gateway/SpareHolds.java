@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LaterSearches;
@@ -168,7 +167,7 @@ public final class SpareHolds {
                     place,
                     _ -> new HoldWatch(
                             dispatcher, new HoldSearch(dispatcher, gateway, watch.releasedBefore), watch.sinceMs));
-            boolean hasRoom = !gateway.capacity().mustQueue(Priority.VOID)
+            boolean hasRoom = asked.getOrDefault(place, 0) < gateway.budget().sparePollsPerS()
                     || asked.getOrDefault(place, 0) <= watches.size() / BUSY_PASSES_FOR_ALL;
             if (there.state != HoldWatch.State.WATCHING || there.dueMs > nowMs) {
                 return;

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.admission.Crowd;
-import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.admission.GatewayBudget;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Challenges;
@@ -122,7 +122,7 @@ public final class WaitingShoppers {
     }
 
     private void expect(long shoppers) {
-        capacity().crowd().expect(shoppers - unmet);
+        budget().crowd().expect(shoppers - unmet);
         unmet = shoppers;
     }
 
@@ -130,7 +130,7 @@ public final class WaitingShoppers {
     void changed(Checkout checkout) {
         int hash = checkout.key().hashCode();
         if (crowd.containsKey(hash)) {
-            capacity().crowd().leave(crowd.remove(hash));
+            budget().crowd().leave(crowd.remove(hash));
         } else if (unmet > 0
                 && checkout.awaitsShopper()
                 && checkout.steps().authorization().sinceMs() < ledSinceMs) {
@@ -139,12 +139,12 @@ public final class WaitingShoppers {
         if (checkout.awaitsShopper()) {
             int captures = Crowd.capturesOf(checkout);
             crowd.put(hash, captures);
-            capacity().crowd().join(captures);
+            budget().crowd().join(captures);
         }
     }
 
     void end() {
-        crowd.values().forEach((int captures) -> capacity().crowd().leave(captures));
+        crowd.values().forEach((int captures) -> budget().crowd().leave(captures));
         crowd.clear();
         expect(0);
     }
@@ -171,7 +171,7 @@ public final class WaitingShoppers {
     }
 
     private void look(String id, int refusals) {
-        if (!capacity().canReadCrowd()) {
+        if (!budget().canReadCrowd()) {
             unqueued.put(id, dispatcher.loop().nowMs());
             queueSome();
             return;
@@ -222,7 +222,7 @@ public final class WaitingShoppers {
 
     private @Nullable LastLook nextLastLook() {
         boolean hasPlace = queuedLastLooks < MAX_QUEUED;
-        if (!hasPlace && !capacity().canReadCrowd()) {
+        if (!hasPlace && !budget().canReadCrowd()) {
             return null;
         }
         LastLook first = unqueuedLastLooks.poll();
@@ -280,7 +280,7 @@ public final class WaitingShoppers {
                 dispatcher.leader().later(pauseMs, () -> readForReturn(id));
             }
         });
-        if (capacity().mustQueue(Priority.AUTHORIZATION)) {
+        if (budget().mustQueue(Priority.AUTHORIZATION)) {
             enqueue(Priority.AUTHORIZATION, send);
         } else {
             send.run();
@@ -353,16 +353,15 @@ public final class WaitingShoppers {
     }
 
     private void enqueue(Priority priority, Runnable send) {
-        capacity()
-                .enqueue(
+        budget().enqueue(
                         priority,
                         false,
                         dispatcher.loop(),
                         () -> dispatcher.leader().ifLeading(send));
     }
 
-    private GatewayCapacity capacity() {
-        return scheduler.capacity();
+    private GatewayBudget budget() {
+        return scheduler.budget();
     }
 
     private Gateway gateway() {

@@ -13,7 +13,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.admission.GatewayBudget;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.Failovers;
@@ -85,12 +85,12 @@ public final class CheckoutLeader extends SagaLeader {
                 holds.stream().collect(Collectors.groupingBy(id -> gatewayOf(id).place()));
         List<String> granted = new ArrayList<>();
         byPlace.forEach((place, ids) -> granted.addAll(
-                ids.subList(0, admission.takeSpare(context.gateways().at(place).capacity(), ids.size()))));
+                ids.subList(0, admission.takeSpare(context.gateways().at(place).budget(), ids.size()))));
         return granted;
     }
 
-    private GatewayCapacity capacityFor(Checkout checkout) {
-        return context.gateways().of(checkout).capacity();
+    private GatewayBudget budgetFor(Checkout checkout) {
+        return context.gateways().of(checkout).budget();
     }
 
     private void measure(Readings readings) {
@@ -186,7 +186,7 @@ public final class CheckoutLeader extends SagaLeader {
                                 resent.order(),
                                 context.gateways()
                                         .of(resent.origin().gateway(), resent.subject())
-                                        .capacity());
+                                        .budget());
             case CheckoutCommand.AskRefund refund -> admitTransfer(CheckoutScreen.keyOf(refund));
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 screen.isReplaying() ? null : admitTransfer(CheckoutScreen.keyOf(refund));
@@ -207,7 +207,7 @@ public final class CheckoutLeader extends SagaLeader {
         int legs = asked.seller().isEmpty() && orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 ? checkout.order().legCount()
                 : 1;
-        return admission.refunds(gatewayOf(asked.checkout()).capacity(), legs);
+        return admission.refunds(gatewayOf(asked.checkout()).budget(), legs);
     }
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
@@ -219,9 +219,9 @@ public final class CheckoutLeader extends SagaLeader {
         }
         if (action == CheckoutCommand.Action.CAPTURE) {
             expiry.beforeCapture(id);
-            return admission.capture(checkout, capacityFor(checkout));
+            return admission.capture(checkout, budgetFor(checkout));
         }
-        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(capacityFor(checkout)) : null;
+        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(budgetFor(checkout)) : null;
     }
 
     /** A repeat gets through, and so does a cancel that leaves the hold in place. */
@@ -231,9 +231,9 @@ public final class CheckoutLeader extends SagaLeader {
         }
         if (captures) {
             expiry.beforeCapture(id);
-            return admission.captureLeg(checkout, capacityFor(checkout));
+            return admission.captureLeg(checkout, budgetFor(checkout));
         }
-        return checkout.waitingLegs().size() == 1 ? admission.cancel(capacityFor(checkout)) : null;
+        return checkout.waitingLegs().size() == 1 ? admission.cancel(budgetFor(checkout)) : null;
     }
 
     @Override

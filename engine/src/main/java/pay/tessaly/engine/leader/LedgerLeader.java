@@ -91,7 +91,7 @@ public final class LedgerLeader extends SagaLeader {
                 .toList();
         return admission.takeSpareForRun(
                 (healthy.isEmpty() ? payers : healthy)
-                        .stream().map(GatewayScheduler::capacity).toList(),
+                        .stream().map(GatewayScheduler::budget).toList(),
                 allowed);
     }
 
@@ -124,7 +124,7 @@ public final class LedgerLeader extends SagaLeader {
                 ? null
                 : admission.payout(context.gateways()
                         .of(ledger.gatewayFor(asked), asked.seller())
-                        .capacity());
+                        .budget());
     }
 
     private @Nullable Answer admitPayout(LedgerCommand command) {

@@ -63,6 +63,6 @@ record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop) {
 
     private Choice admitAt(int place, String id, Order order) {
         return new Choice(
-                place, admission.checkout(id, order, gateways.at(place).capacity()));
+                place, admission.checkout(id, order, gateways.at(place).budget()));
     }
 }

@@ -122,10 +122,10 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
 
     private @Nullable Answer admitNewTransfer(String key) {
         return context.shard().kind().equals(ShardKinds.CHECKOUT)
-                ? admission.refunds(gatewayOf(Saga.ownerOf(key)).capacity(), 1)
+                ? admission.refunds(gatewayOf(Saga.ownerOf(key)).budget(), 1)
                 : admission.payout(context.gateways()
                         .of(GatewayNumber.BY_HASH, Saga.ownerOf(key))
-                        .capacity());
+                        .budget());
     }
 
     /** With one gateway it reads nothing. */

@@ -17,7 +17,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.SteppedLoop;
-import pay.tessaly.engine.admission.GatewayCapacity;
+import pay.tessaly.engine.admission.GatewayBudget;
 import pay.tessaly.engine.admission.Lease;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.admission.Work;
@@ -109,8 +109,7 @@ class GatewaySchedulerTest {
     }
 
     private final SteppedLoop loop = new SteppedLoop();
-    private final List<GatewayCapacity> capacities = Stream.generate(
-                    () -> new GatewayCapacity(() -> UNDECLARED, () -> {}, 0))
+    private final List<GatewayBudget> budgets = Stream.generate(() -> new GatewayBudget(() -> UNDECLARED, () -> {}, 0))
             .limit(2)
             .toList();
     private boolean hasLease = true;
@@ -126,7 +125,7 @@ class GatewaySchedulerTest {
     }
 
     private @Nullable String whyFullAt(int place) {
-        return capacities.get(place).admit(Work.CHECKOUT, 2, 900_000, loop.nowMs);
+        return budgets.get(place).admit(Work.CHECKOUT, 2, 900_000, loop.nowMs);
     }
 
     /** A thousand, on a reactor that has settled nothing yet. */
@@ -145,14 +144,7 @@ class GatewaySchedulerTest {
             var timeouts = new CallTimeouts(loop);
             var gateway = new HttpGateway(endpoints.get(place), "key", new References("test"), timeouts);
             return new GatewayScheduler(
-                    loop,
-                    gateway,
-                    place,
-                    capacities.get(place),
-                    new GatewayHealth(),
-                    timeouts,
-                    () -> 86_400_000,
-                    meters);
+                    loop, gateway, place, budgets.get(place), new GatewayHealth(), timeouts, () -> 86_400_000, meters);
         };
         var dispatcher = new CallDispatcher(
                 new Gateways(() -> roster, schedulers, meters),
@@ -186,7 +178,7 @@ class GatewaySchedulerTest {
         }
         assertThat(whyFullAt(0)).contains("isn't answering");
         assertThat(whyFullAt(1)).isNull();
-        assertThat(capacities.get(1).mustQueue(Priority.AUTHORIZATION)).isFalse();
+        assertThat(budgets.get(1).mustQueue(Priority.AUTHORIZATION)).isFalse();
     }
 
     /** Makes a capture, unless it has made one within this time. */

@@ -1,11 +1,15 @@
 package pay.tessaly.simulation.admission;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
 /** Each story puts the gateway under one kind of pressure. Checkouts must go on, and all that is accepted must finish. */
@@ -135,16 +139,68 @@ public final class Contention {
 
     /** Three times what the gateway takes, then with timeouts or silence. */
     public void brownout() {
+        brownout(0.1);
+    }
+
+    /** Each node has to learn its part alone, from fewer refusals. */
+    public void brownoutBeforeUpgrade() {
+        brownout(0.15);
+    }
+
+    private void brownout(double mostRefusedShare) {
         front.limit(capacity);
         shop.sell(1.5 * capacity, 10_000);
-        double used = 2 * shop.sell(1.5 * capacity, 40_000).acceptedPerS() / capacity;
-        time.count("per cent of the capacity used", Math.round(100 * used));
-        Violation.unless(used >= 0.85, "under overload, checkouts used %s of the gateway's capacity", used);
+        expectUsed(2 * shop.sell(1.5 * capacity, 40_000).acceptedPerS() / capacity);
         setLatency(
                 800, 4000, time.chance(0.5) ? "\"silent\": true," : "\"drop_request\": 0.15, \"drop_response\": 0.15,");
         shop.sell(1.5 * capacity, 40_000);
         setLatency(200, 400, "");
+        finish(mostRefusedShare);
+    }
+
+    /** The same overload, while one node after another is down or deaf for 8 s, and so whichever owns the budget. */
+    public void lostOwner() {
+        front.limit(capacity);
+        shop.sell(1.5 * capacity, 10_000);
+        long startMs = time.nowMs();
+        long takenBefore = front.calls - front.throttled;
+        for (Machine victim : List.copyOf(world.machines())) {
+            Runnable heal = victim::start;
+            if (time.chance(0.5)) {
+                victim.kill();
+            } else {
+                Set<Machine> others = world.machines().stream()
+                        .filter(each -> !each.equals(victim))
+                        .collect(Collectors.toSet());
+                heal = world.wires().add(new Wires.Trouble(others, Set.of(victim), 1, 0, false));
+            }
+            shop.sell(1.5 * capacity, 8000);
+            heal.run();
+            shop.sell(1.5 * capacity, 6000);
+        }
+        expectUsed(1000.0 * (front.calls - front.throttled - takenBefore) / (time.nowMs() - startMs) / capacity);
         finish(0.1);
+    }
+
+    /** The gateway would take twice the rate that is declared, so only the budget holds checkouts and a run to it. */
+    public void declaredRate() {
+        shop.creditSellers(10 * capacity);
+        world.client().await("PUT", "/v1/gateways/gateway-1", "{\"rate\": " + capacity + '}');
+        time.passMs(2000);
+        front.limit(2 * capacity);
+        world.client().await("PUT", "/v1/payout-runs/daily", "{\"currency\": \"USD\"}");
+        shop.expectAccepted(0.99, 0.3 * capacity, 20_000, "within a declared rate");
+        long before = front.calls;
+        expectUsed(2 * shop.sell(1.5 * capacity, 20_000).acceptedPerS() / capacity);
+        double sentPerS = (front.calls - before) / 20.0;
+        Violation.unless(
+                sentPerS <= 1.02 * capacity, "%s calls a second were sent, and %s declared", sentPerS, capacity);
+        finish(0);
+    }
+
+    private void expectUsed(double used) {
+        time.count("per cent of the capacity used", Math.round(100 * used));
+        Violation.unless(used >= 0.85, "under overload, checkouts used %s of the gateway's capacity", used);
     }
 
     private void finish(double mostRefusedShare) {

@@ -43,6 +43,17 @@ abstract class ShopWorld {
                         "{\"lose_callback\": 1, \"latency_ms\": {\"p50\": 50, \"p99\": 100}, " + fields + '}'));
     }
 
+    /** Gives the gateway a rate, and waits until every node has heard of it. */
+    final void declare(String field, int perS) {
+        assertThat(world.client()
+                        .await("PUT", "/v1/gateways/gateway-1", "{\"%s\": %d}".formatted(field, perS))
+                        .body()
+                        .path(field)
+                        .asInt())
+                .isEqualTo(perS);
+        time.passMs(2000);
+    }
+
     final void answer(Predicate<Request> which, int status) {
         world.gateway().intercept(request -> {
             if (which.test(request)) {

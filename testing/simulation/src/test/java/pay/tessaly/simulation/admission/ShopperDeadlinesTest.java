@@ -94,23 +94,29 @@ class ShopperDeadlinesTest extends ShopWorld {
                             .toList()
                             .forEach(Machine::kill));
         }
-        List<Reply> waiting = new ArrayList<>();
-        for (int i = 0; i < 3000; i++) {
-            String path = "/v1/checkouts/w" + i + "?wait=30";
-            time.afterMs(
-                    6L * i,
-                    () -> world.client().call("PUT", path, challenged(4, 600), reply -> {
-                        if (reply.isSuccess()) {
-                            waiting.add(reply);
-                        }
-                    }));
-        }
+        List<Reply> waiting = offerShoppers(3000, 6, 4);
         time.passMs(28_000);
         assertThat(waiting).hasSizeGreaterThan(300);
         waiting.forEach(each -> press(each, "pass"));
         time.passMs(60_000);
 
         assertThat(waiting).extracting(each -> ending(each.text("id"))).containsOnly("completed");
+    }
+
+    /** The list fills with those who are accepted. */
+    private List<Reply> offerShoppers(int count, long everyMs, int legs) {
+        List<Reply> waiting = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            String path = "/v1/checkouts/w" + i + "?wait=30";
+            time.afterMs(
+                    everyMs * i,
+                    () -> world.client().call("PUT", path, challenged(legs, 600), reply -> {
+                        if (reply.isSuccess()) {
+                            waiting.add(reply);
+                        }
+                    }));
+        }
+        return waiting;
     }
 
     @Test
@@ -142,9 +148,11 @@ class ShopperDeadlinesTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "passed-shoppers-wait-minutes", withExceptions = AssertionError.class)
-    void aCrowdFromBeforeTheLimitShowedEndsInTime() {
-        List<Reply> waiting = challengeMany(1000, 600);
+    void aCrowdFromBeforeADeclaredLimitShowedEndsInTime() {
+        declare("rate", 20);
+        List<Reply> waiting = offerShoppers(1000, 20, 1);
+        time.passMs(28_000);
+        assertThat(waiting).hasSizeGreaterThan(100);
         front.limit(20);
         waiting.forEach(each -> press(each, "pass"));
         time.passMs(60_000);

@@ -12,31 +12,31 @@ import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.engine.admission.CallCounts.Count;
 import pay.tessaly.engine.admission.CallCounts.State;
 
-class GatewayCapacityTest {
+class GatewayBudgetTest {
     private static final long TIMEOUT_MS = 900_000;
 
     private final SteppedLoop loop = new SteppedLoop();
     private Lease declared = Lease.declared(0, 0, 0, 1);
-    private final GatewayCapacity capacity = new GatewayCapacity(() -> declared, () -> {}, -1);
+    private final GatewayBudget budget = new GatewayBudget(() -> declared, () -> {}, -1);
     private final Ratekeeper keeper = new Ratekeeper(declared);
     private Lease nextLease = declared;
 
     private void open(int calls, Priority service, State state) {
         CallCounts counts = new CallCounts();
         counts.add(state, service, calls);
-        capacity.report(counts, loop.nowMs);
+        budget.report(counts, loop.nowMs);
     }
 
     private void count(Count count, Priority lane, int calls) {
         CallCounts counts = new CallCounts();
         counts.add(count, lane, calls);
-        capacity.report(counts, loop.nowMs);
+        budget.report(counts, loop.nowMs);
     }
 
     /** One of the owner's. */
     private void round() {
         loop.nowMs += 200;
-        nextLease = keeper.next(capacity.renew(nextLease, loop), 1, 200, declared);
+        nextLease = keeper.next(budget.renew(nextLease, loop), 1, 200, declared);
     }
 
     /** For a second. */
@@ -53,12 +53,12 @@ class GatewayCapacityTest {
     }
 
     private @Nullable String ask(Work work) {
-        return capacity.admit(work, 1, TIMEOUT_MS, loop.nowMs);
+        return budget.admit(work, 1, TIMEOUT_MS, loop.nowMs);
     }
 
     private int capturesTaken(long timeoutMs) {
         int taken = 0;
-        while (taken < 1_000_000 && capacity.admit(Work.CAPTURE, 1, timeoutMs, loop.nowMs) == null) {
+        while (taken < 1_000_000 && budget.admit(Work.CAPTURE, 1, timeoutMs, loop.nowMs) == null) {
             taken++;
         }
         return taken;
@@ -80,8 +80,8 @@ class GatewayCapacityTest {
     @Test
     void asTheQueueGrowsRunsStopFirstThenCapturesThenCheckouts() {
         declared = Lease.declared(100, 0, 0, 1);
-        assertThat(capacity.takeSpare(Work.RUN, 1000, 0)).isEqualTo(50);
-        assertThat(capacity.takeSpare(Work.RUN, 1000, 0)).isZero();
+        assertThat(budget.takeSpare(Work.RUN, 1000, 0)).isEqualTo(50);
+        assertThat(budget.takeSpare(Work.RUN, 1000, 0)).isZero();
         assertThat(capturesTaken(TIMEOUT_MS)).isBetween(100, 103);
         for (int i = 0; i < 150; i++) {
             assertThat(ask(Work.CHECKOUT)).isNull();
@@ -100,11 +100,11 @@ class GatewayCapacityTest {
         }
         List<Integer> sent = new ArrayList<>();
         for (int i = 0; i < 2000; i++) {
-            capacity.crowd().join(1);
+            budget.crowd().join(1);
         }
-        Priority priority = capacity.canReadCrowd() ? Priority.SHOPPER_READ : Priority.PAYOUT_POLL;
+        Priority priority = budget.canReadCrowd() ? Priority.SHOPPER_READ : Priority.PAYOUT_POLL;
         for (int i = 0; i < 2000; i++) {
-            capacity.enqueue(priority, false, loop, () -> sent.add(1));
+            budget.enqueue(priority, false, loop, () -> sent.add(1));
         }
         assertThat(sent.size()).isLessThan(1000);
     }
@@ -113,10 +113,10 @@ class GatewayCapacityTest {
     void aNodeThatHearsNoOwnerKeepsItsShareForAWhile() {
         limitTo100();
         loop.nowMs += 30_000;
-        assertThat(capacity.takeSpare(Work.RUN, 1000, loop.nowMs)).isEqualTo(50);
+        assertThat(budget.takeSpare(Work.RUN, 1000, loop.nowMs)).isEqualTo(50);
         loop.nowMs += 10_000;
         assertThat(ask(Work.CHECKOUT)).isNull();
-        assertThat(capacity.mustQueue(Priority.CAPTURE)).isFalse();
+        assertThat(budget.mustQueue(Priority.CAPTURE)).isFalse();
     }
 
     @Test
@@ -142,7 +142,7 @@ class GatewayCapacityTest {
         open(5000, Priority.PAYOUT, State.OVERDUE);
         open(130_000, Priority.PAYOUT, State.WAITING);
         assertThat(ask(Work.PAYOUT)).isNotNull();
-        assertThat(capacity.takeSpare(Work.RUN, 1, 0)).isZero();
+        assertThat(budget.takeSpare(Work.RUN, 1, 0)).isZero();
         assertThat(ask(Work.CHECKOUT)).isNull();
     }
 
@@ -152,18 +152,18 @@ class GatewayCapacityTest {
         open(130_000, Priority.PAYOUT, State.WAITING);
         assertThat(ask(Work.REFUND)).isNull();
         assertThat(ask(Work.CAPTURE)).isNull();
-        assertThat(capacity.takeSpare(Work.EXPIRY, 1, 0)).isOne();
+        assertThat(budget.takeSpare(Work.EXPIRY, 1, 0)).isOne();
     }
 
     private @Nullable String whyCrowded() {
-        capacity.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs);
-        return capacity.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs);
+        budget.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs);
+        return budget.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs);
     }
 
     @Test
     void aBurstOfRefusalsBoundsTheCrowdAndSteadyStraysDoNot() {
         for (int i = 0; i < 2000; i++) {
-            capacity.crowd().join(4);
+            budget.crowd().join(4);
         }
         send(100, 0);
         assertThat(whyCrowded()).isNull();
@@ -184,7 +184,7 @@ class GatewayCapacityTest {
     void aLimitThatHasPassedIsNotKeptOrBroughtBackByLoneRefusals(int everyS) {
         limitTo100();
         for (int i = 0; i < 5000; i++) {
-            capacity.crowd().join(4);
+            budget.crowd().join(4);
         }
         assertThat(whyCrowded()).contains("3-D Secure");
 

@@ -11,7 +11,7 @@ import pay.tessaly.engine.admission.CallCounts.Count;
  * One node's share of one gateway's budget, which all its reactors spend. It sends calls at the rates of its {@link Lease}, and admits
  * work whose calls can end in time. While the gateway is well and has no limit, a checkout and its calls only read a flag here.
  */
-public final class GatewayCapacity {
+public final class GatewayBudget {
     /** Everything that is accepted must be final within this time. */
     public static final long FINAL_WITHIN_MS = 60_000;
 
@@ -27,7 +27,7 @@ public final class GatewayCapacity {
     private static final long DRAIN_MS = 5;
 
     /** A node that needs an owner, and has heard of none for this long, becomes it. */
-    static final long OWNERLESS_MS = 2000;
+    static final long OWNERLESS_MS = 3000;
 
     private final Supplier<Lease> declared;
     private final Runnable findOwner;
@@ -56,7 +56,7 @@ public final class GatewayCapacity {
     private volatile boolean strained;
 
     /** @param findOwner is called on any reactor, for as long as the budget needs an owner and has none */
-    public GatewayCapacity(Supplier<Lease> declared, Runnable findOwner, long nowMs) {
+    public GatewayBudget(Supplier<Lease> declared, Runnable findOwner, long nowMs) {
         this.declared = declared;
         this.findOwner = findOwner;
         updatedMs = nowMs;
@@ -99,6 +99,13 @@ public final class GatewayCapacity {
         laneTokens.get(lane.ordinal()).take((double) requests);
     }
 
+    /** For requests that go out of turn, or not at all. */
+    public synchronized double sparePollsPerS() {
+        return tokens.hasToken() && laneTokens.get(Priority.POLL.ordinal()).hasToken()
+                ? lease.shareOf(Priority.POLL, counted)
+                : 0;
+    }
+
     /** Takes what one reactor has counted. */
     public synchronized void report(CallCounts counts, long nowMs) {
         advance(nowMs);
@@ -122,10 +129,10 @@ public final class GatewayCapacity {
     /** Takes the owner's lease, and gives the node's report for the next one. */
     synchronized CallCounts renew(Lease next, Loop loop) {
         advance(loop.nowMs());
-        heardMs = loop.nowMs();
         place = loop.random().nextDouble();
         counted = reported;
-        reported = unreported;
+        reported = isOwnerless(loop.nowMs()) ? new CallCounts() : unreported;
+        heardMs = loop.nowMs();
         unreported = new CallCounts();
         for (Count count : Count.values()) {
             Priority.ALL.forEach(lane -> reported.add(count, lane, Math.round(reading(count, lane))));

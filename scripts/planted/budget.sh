@@ -1,0 +1,8 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+plant ignore-declared-rate declared-rate admission/Ratekeeper '.atMost(declared.whole())' ''
+plant each-takes-whole-rate declared-rate admission/GatewayBudget 'lease.shareOf(counted)' 'lease.whole().perS()'
+plant shares-ignore-demand declared-rate admission/GatewayBudget 'lease.shareOf(counted)' 'lease.whole().perS() / lease.nodes()'
+plant no-second-owner lost-owner admission/GatewayBudget 'nowMs - OWNERLESS_MS > heardMs' 'heardMs == Long.MIN_VALUE'
+plant admit-beyond-the-queue brownout admission/GatewayBudget 'work.lane == Priority.AUTHORIZATION && !strained' 'work.lane == Priority.AUTHORIZATION'
