@@ -12,8 +12,15 @@ import pay.tessaly.base.Encoder;
 record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image) implements Encodable {
     @Override
     public void write(Encoder out) {
+        writeBeforeImage(out);
+        writeAfterImage(out.bytes(image));
+    }
+
+    void writeBeforeImage(Encoder out) {
         log.write(out.number(walPosition).number(historyEnd));
-        out.bytes(image);
+    }
+
+    void writeAfterImage(Encoder out) {
         // A group of three with every replica in keeps the form of version 0.2.
         if (!log.furtherEpochs().isEmpty() || !log.appliedMark.isAllIn()) {
             log.appliedMark.write(out.list(log.furtherEpochs(), (epoch, to) -> to.number(epoch)));

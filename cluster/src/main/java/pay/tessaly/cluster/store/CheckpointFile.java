@@ -36,22 +36,29 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
 
     /** Encodes the log's state now, on its loop. The rest is known only to the worker that writes the file. */
     static Draft draft(Checkpoint checkpoint) {
-        Encoder bytes = new Encoder(checkpoint.image().length + 1024);
-        checkpoint.write(bytes);
+        Encoder before = new Encoder();
+        Encoder after = new Encoder();
+        checkpoint.writeBeforeImage(before);
+        checkpoint.writeAfterImage(after);
         return new Draft(
-                bytes, checkpoint.log().lineage.endingAt(checkpoint.log().committed()));
+                before, checkpoint.image(), after, checkpoint.log().lineage.endingAt(checkpoint.log().committed()));
     }
 
-    record Draft(Encoder checkpoint, Lineage lineage) {
+    /** The image may be megabytes, which only the worker copies. */
+    record Draft(Encoder before, byte[] image, Encoder after, Lineage lineage) {
         void write(Disk disk, int shard, Owner owner, HistoryChecksums.Plain plain) {
+            Encoder out = new Encoder(before.size() + image.length + (16 << 10));
             if (plain.equals(HistoryChecksums.Plain.ALL)) {
-                Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), checkpoint);
+                Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), addCheckpoint(out));
                 return;
             }
-            Encoder out = new Encoder(checkpoint.size() + (16 << 10));
             out.number(owner.clusterId()).text(owner.node()).number(shard);
             lineage.write(out.number(plain.from()).number(plain.upTo()));
-            Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), FeatureLevel.V0_3, out.raw(checkpoint));
+            Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), FeatureLevel.V0_3, addCheckpoint(out));
+        }
+
+        private Encoder addCheckpoint(Encoder out) {
+            return out.raw(before).bytes(image).raw(after);
         }
     }
 }
