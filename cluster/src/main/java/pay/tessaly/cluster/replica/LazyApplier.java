@@ -1,8 +1,11 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.route.Tick;
 import pay.tessaly.cluster.statemachine.StateMachine;
 
 /**
@@ -14,18 +17,32 @@ import pay.tessaly.cluster.statemachine.StateMachine;
  * comes from {@link #write}.
  */
 final class LazyApplier implements Encodable {
-    /** These take about 3 ms to apply, which is how long the reactor's other work, or a new leader, may have to wait. */
-    private static final int MAX_WAITING_BYTES = 128 << 10;
+    /** A round's packets may have to wait for one step. It is smaller where the log's segments are tiny. */
+    private static final int STEP_BYTES = 8 << 10;
+
+    private static final int LEAST_STEPS_A_LOG_SEGMENT = 16;
+
+    /** From so many on, they are taken in the reactor's spare time. */
+    private static final int STEPS_WORTH_TAKING = 8;
+
+    /** A reactor without spare time takes a third of these at once. A new leader may have to take them all, in about 10 ms. */
+    private static final int MAX_WAITING_STEPS = 48;
 
     private static final int MAX_WAITING_TICKS = 5;
 
     private final StateMachine machine;
     private final boolean mayLag;
+    private final int stepBytes;
+    private final Consumer<BooleanSupplier> spareTime;
     private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
     private int waitingBytes;
     private int waitingTicks;
+    private boolean awaitsSpareTime;
 
-    LazyApplier(StateMachine machine, boolean mayLag) {
+    /** @param spareTime runs steps as {@link Tick#inSpareTime} does, for as long as this is its replica's machine */
+    LazyApplier(StateMachine machine, boolean mayLag, int logSegmentBytes, Consumer<BooleanSupplier> spareTime) {
+        this.spareTime = spareTime;
+        stepBytes = Math.clamp(logSegmentBytes / LEAST_STEPS_A_LOG_SEGMENT, 1, STEP_BYTES);
         this.machine = machine;
         this.mayLag = mayLag;
     }
@@ -39,9 +56,20 @@ final class LazyApplier implements Encodable {
     void add(byte[] batch) {
         waiting.add(batch);
         waitingBytes += batch.length;
-        if (!mayLag || waitingBytes >= MAX_WAITING_BYTES) {
+        if (!mayLag) {
             current();
+        } else if (waitingBytes >= MAX_WAITING_STEPS * stepBytes) {
+            apply(waitingBytes / 3);
+        } else if (waitingBytes >= STEPS_WORTH_TAKING * stepBytes && !awaitsSpareTime) {
+            awaitsSpareTime = true;
+            spareTime.accept(this::step);
         }
+    }
+
+    private boolean step() {
+        apply(stepBytes);
+        awaitsSpareTime = !waiting.isEmpty();
+        return awaitsSpareTime;
     }
 
     void tick() {
@@ -52,17 +80,29 @@ final class LazyApplier implements Encodable {
 
     /** The machine, with every batch applied. */
     StateMachine current() {
-        waitingBytes = 0;
-        waitingTicks = 0;
+        apply(Integer.MAX_VALUE);
+        return machine;
+    }
+
+    /** Applies whole batches, until they come to so many bytes. */
+    private void apply(int bytes) {
+        boolean isSound = false;
         try {
-            while (!waiting.isEmpty()) {
-                Batch.apply(waiting.remove(), machine, null);
+            for (int left = bytes; left > 0 && !waiting.isEmpty(); ) {
+                byte[] batch = waiting.remove();
+                waitingBytes -= batch.length;
+                left -= batch.length;
+                Batch.apply(batch, machine, null);
             }
+            isSound = true;
         } finally {
             // Damage stops the replica in the middle of a batch, and no later one fits that state.
-            waiting.clear();
+            if (!isSound || waiting.isEmpty()) {
+                waiting.clear();
+                waitingBytes = 0;
+                waitingTicks = 0;
+            }
         }
-        return machine;
     }
 
     @Override

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.replica;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,8 +87,21 @@ final class Replica {
                 Batch.apply(store.log().applyNext().batch(), loaded, null);
             }
             // A node hears of a new placement from its own copy of the directory.
-            stateMachine = new LazyApplier(loaded, id != Shard.DIRECTORY_ID);
+            stateMachine = new LazyApplier(
+                    loaded, id != Shard.DIRECTORY_ID, store.log().segmentBytes(), this::inSpareTime);
             place();
+        });
+    }
+
+    private void inSpareTime(BooleanSupplier step) {
+        LazyApplier applier = stateMachine;
+        reactor.messageBatcher().tick().inSpareTime(() -> {
+            try {
+                return stateMachine == applier && step.getAsBoolean();
+            } catch (CorruptException damage) {
+                onCorrupt.accept(damage);
+                return false;
+            }
         });
     }
 

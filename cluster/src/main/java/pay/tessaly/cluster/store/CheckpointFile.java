@@ -41,7 +41,10 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
         checkpoint.writeBeforeImage(before);
         checkpoint.writeAfterImage(after);
         return new Draft(
-                before, checkpoint.image(), after, checkpoint.log().lineage.endingAt(checkpoint.log().committed()));
+                before,
+                checkpoint.image(),
+                after,
+                checkpoint.log().lineage.endingAt(checkpoint.log().committed()));
     }
 
     /** The image may be megabytes, which only the worker copies. */
