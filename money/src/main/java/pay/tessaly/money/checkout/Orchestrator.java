@@ -216,7 +216,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
                 outcome,
                 requireNonNull(checkout.steps().find(kind, leg)),
                 checkout.order().currency(),
-                checkout.sold(leg).card(),
+                checkout.soldCard(leg),
                 nowMs);
     }
 

@@ -471,12 +471,18 @@ public final class Order implements Encodable {
 
     int legOf(Text seller) {
         int leg = seller.isEmpty() ? -1 : legCount - 1;
-        while (leg >= 0 && !seller(leg).equals(seller)) {
+        while (leg >= 0 && !isSeller(leg, seller)) {
             leg--;
         }
         return leg < 0 && has(HAS_FUNDING) && Party.isSeller(seller.toString())
                 ? legOf(Party.platform(seller.toString()))
                 : leg;
+    }
+
+    /** Ids mostly differ at their ends. An id's length takes one byte. */
+    private boolean isSeller(int leg, Text seller) {
+        int last = (int) word(leg, SELLER_AT) + seller.length();
+        return last < to && bytes[last] == seller.bytes()[seller.from() + seller.length() - 1] && seller(leg).equals(seller);
     }
 
     /** Equal but for the order of the legs. */

@@ -138,6 +138,10 @@ public final class Steps {
                 : Text.at(requireNonNull(added).array(), ~place);
     }
 
+    private void copy(int place, Encoder out) {
+        Text.at(place > 0 ? stored : requireNonNull(added).array(), place > 0 ? place : ~place).write(out);
+    }
+
     void write(int step, Encoder out) {
         int state = state(step);
         if (state == DECLINED && extra(step, DECLINE_CODE) != 0) {
@@ -207,7 +211,7 @@ public final class Steps {
         for (int step = 0; step < words.length; step += 2) {
             int plain = step < end && isUntouched(step) && isBlank(step + 1) ? (int) words[step] : 0;
             if (plain == FIRST_SUCCEEDED && placeOfOperation(step) != 0) {
-                operation(step).write(out);
+copy(placeOfOperation(step), out);
             } else if (plain == FIRST_OPEN && usualSinceMs + extra(step, DELAY_MS) == sinceMs) {
                 out.number(NOT_PLAIN).number(JUST_OPENED);
             } else {
