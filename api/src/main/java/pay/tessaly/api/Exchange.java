@@ -26,13 +26,13 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.admission.PendingWrites;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Responder;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.Verdict;
-import tools.jackson.core.JsonGenerator;
 
 /** One request on its way to an answer. It stays on the reactor that it came in on. */
 public final class Exchange {
@@ -128,10 +128,10 @@ public final class Exchange {
     /** A segment of the path that must be an id. Nothing can have been saved under a bad one. */
     public String id(int segment, String name) {
         String text = target.segment(segment);
-        if (isRead() && !Ids.isValid(text)) {
-            throw Problem.of(Verdict.NOT_FOUND);
+        if (!Ids.isValid(text)) {
+            throw isRead() ? Problem.of(Verdict.NOT_FOUND) : Problem.invalid(name, Ids.RULE);
         }
-        return Valid.id(name, text);
+        return text;
     }
 
     public Fields body(Set<String> known) {
@@ -338,7 +338,7 @@ public final class Exchange {
         return body;
     }
 
-    public void json(int status, Consumer<JsonGenerator> fields) {
+    public void json(int status, Consumer<JsonBuffer> fields) {
         respond(new Response(status, Headers.JSON, Json.object(fields)));
     }
 

@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
-import tools.jackson.core.JsonGenerator;
 
 /** Whose a leg is, and what pays it beside the card, in requests and answers. */
 public final class FundingJson {
@@ -30,7 +30,7 @@ public final class FundingJson {
     }
 
     /** Nothing is written for an empty one. */
-    public static JsonGenerator party(String party, JsonGenerator json) {
+    public static JsonBuffer party(String party, JsonBuffer json) {
         return party.isEmpty()
                 ? json
                 : json.writeStringProperty(Party.isPlatform(party) ? PLATFORM : "seller", Party.nameOf(party));
@@ -56,7 +56,7 @@ public final class FundingJson {
     }
 
     /** Nothing is written if the card has all of the amount. */
-    public static void write(Funding funding, long gross, JsonGenerator json) {
+    public static void write(Funding funding, long gross, JsonBuffer json) {
         if (!funding.isEmpty()) {
             Json.objects(
                     json.writeNumberProperty("card_amount", gross - funding.total()),

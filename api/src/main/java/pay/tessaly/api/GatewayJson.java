@@ -8,6 +8,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PaymentMethod;
@@ -15,7 +16,6 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.saga.GatewayNumber;
-import tools.jackson.core.JsonGenerator;
 
 /** How a payment's request and answer name gateways. */
 public final class GatewayJson {
@@ -65,7 +65,7 @@ public final class GatewayJson {
         return entry;
     }
 
-    static void writeMethods(Order order, GatewayRoster roster, JsonGenerator json) {
+    static void writeMethods(Order order, GatewayRoster roster, JsonBuffer json) {
         if (!order.paymentMethods().isEmpty()) {
             Json.objects(
                     json,
@@ -78,13 +78,13 @@ public final class GatewayJson {
 
     /** For a record that may name neither a gateway nor an owner. */
     public static void writeIfKnown(
-            String field, GatewayNumber gateway, String owner, GatewayRoster roster, JsonGenerator json) {
+            String field, GatewayNumber gateway, String owner, GatewayRoster roster, JsonBuffer json) {
         if (gateway.isRecorded() || !owner.isEmpty() || roster.count() == 1) {
             json.writeStringProperty(field, roster.nameOf(gateway, owner));
         }
     }
 
-    static void writeOf(Entry entry, GatewayRoster roster, JsonGenerator json) {
+    static void writeOf(Entry entry, GatewayRoster roster, JsonBuffer json) {
         Json.optional(json, GATEWAY, nameOf(entry, roster));
     }
 
@@ -98,7 +98,7 @@ public final class GatewayJson {
     }
 
     /** @param owner the checkout, or a payout's seller */
-    public static void write(GatewayNumber gateway, String owner, GatewayRoster roster, JsonGenerator json) {
+    public static void write(GatewayNumber gateway, String owner, GatewayRoster roster, JsonBuffer json) {
         json.writeStringProperty(GATEWAY, roster.nameOf(gateway, owner));
     }
 }

@@ -5,11 +5,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.saga.Step;
-import tools.jackson.core.JsonGenerator;
 
 /** Which of a checkout's captures and refunds failed after succeeding. Their own status never shows that. */
 public record LateFailures(Set<String> operations) {
@@ -27,7 +27,7 @@ public record LateFailures(Set<String> operations) {
                 answer -> then.accept(new LateFailures(Set.copyOf(answer.list(Decoder::text)))));
     }
 
-    public void mark(Step step, JsonGenerator json) {
+    public void mark(Step step, JsonBuffer json) {
         if (step.hasSucceeded() && operations.contains(step.operation())) {
             json.writeBooleanProperty("failed_late", true);
         }

@@ -1,18 +1,18 @@
 package pay.tessaly.api;
 
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Step;
-import tools.jackson.core.JsonGenerator;
 
 /** How far a checkout's leg has got, in JSON. */
 public final class LegView {
     private LegView() {}
 
-    static void progress(Checkout checkout, int leg, JsonGenerator json) {
-        json.writeStringProperty("status", status(checkout, leg));
+    static void progress(Checkout checkout, int leg, JsonBuffer json) {
+        json.writeConstantProperty("status", status(checkout, leg));
         PerLeg legs = checkout.perLeg();
         if (legs == null) {
             return;

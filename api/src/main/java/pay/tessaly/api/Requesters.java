@@ -4,9 +4,9 @@ import java.nio.charset.StandardCharsets;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Signature;
-import tools.jackson.core.JsonGenerator;
 
 /** Who asks: the request's key, and whom its holder says that it acts for. */
 public final class Requesters {
@@ -31,7 +31,7 @@ public final class Requesters {
         return of(exchange).equals(Requester.of(usualKey, "")) ? command : sign(exchange, command);
     }
 
-    public static void write(Requester requester, JsonGenerator json) {
+    public static void write(Requester requester, JsonBuffer json) {
         Json.optional(json, "key", requester.key());
         Json.optional(json, "actor", requester.actor());
     }

@@ -3,11 +3,11 @@ package pay.tessaly.api;
 import java.util.Set;
 import java.util.regex.Pattern;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.http.WebUrls;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.ThreeDSecure;
-import tools.jackson.core.JsonGenerator;
 
 /** An order's {@code three_d_secure}, and a checkout's {@code action}. */
 public final class ThreeDSecureJson {
@@ -38,7 +38,7 @@ public final class ThreeDSecureJson {
                 url, (int) asked.whole("timeout_s", 1, ThreeDSecure.MAX_TIMEOUT_S, ThreeDSecure.DEFAULT_TIMEOUT_S));
     }
 
-    static void write(Checkout checkout, JsonGenerator json) {
+    static void write(Checkout checkout, JsonBuffer json) {
         ThreeDSecure allowed = checkout.order().threeDSecure();
         if (allowed != null) {
             json.writeObjectPropertyStart(FIELD)
@@ -48,7 +48,7 @@ public final class ThreeDSecureJson {
         }
     }
 
-    static void writeAction(Checkout checkout, JsonGenerator json) {
+    static void writeAction(Checkout checkout, JsonBuffer json) {
         Challenge challenge = checkout.challenge();
         if (challenge != null) {
             json.writeObjectPropertyStart("action")

@@ -2,8 +2,10 @@ package pay.tessaly.api;
 
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Text;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
@@ -15,20 +17,22 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Saga;
-import tools.jackson.core.JsonGenerator;
 
 /** How sagas and entries look in JSON. */
 public final class Views {
     private Views() {}
 
-    private static void checkoutWithToken(Checkout checkout, GatewayRoster roster, JsonGenerator json) {
+    private static void checkoutWithToken(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
         checkoutWithoutToken(checkout, roster, json);
-        Json.optional(json, "payment_method", checkout.order().paymentMethod());
+        Text token = checkout.order().paymentMethodText();
+        if (!token.isEmpty()) {
+            json.writeStringProperty("payment_method", token);
+        }
         GatewayJson.writeMethods(checkout.order(), roster, json);
     }
 
     /** A payment token can be charged again, so a support key isn't shown it. Whoever has a challenge's link can answer it. */
-    public static BiConsumer<Checkout, JsonGenerator> checkoutFor(Exchange exchange) {
+    public static BiConsumer<Checkout, JsonBuffer> checkoutFor(Exchange exchange) {
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         return switch (exchange.key().scope()) {
             case SUPPORT, METRICS, EXPORT -> (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
@@ -37,25 +41,25 @@ public final class Views {
         };
     }
 
-    public static void checkout(Checkout checkout, GatewayRoster roster, JsonGenerator json) {
+    public static void checkout(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
         checkoutWithToken(checkout, roster, json);
         ThreeDSecureJson.writeAction(checkout, json);
     }
 
     /** A search shows no token to any key. */
-    public static BiConsumer<Checkout, JsonGenerator> foundCheckoutFor(Exchange exchange) {
+    public static BiConsumer<Checkout, JsonBuffer> foundCheckoutFor(Exchange exchange) {
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         return exchange.key().scope() == Scope.ADMIN
                 ? (checkout, json) -> checkoutForWebhook(checkout, roster, json)
                 : (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
     }
 
-    public static void checkoutForWebhook(Checkout checkout, GatewayRoster roster, JsonGenerator json) {
+    public static void checkoutForWebhook(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
         checkoutWithoutToken(checkout, roster, json);
         ThreeDSecureJson.writeAction(checkout, json);
     }
 
-    public static void checkoutWithoutToken(Checkout checkout, GatewayRoster roster, JsonGenerator json) {
+    public static void checkoutWithoutToken(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
         Order order = checkout.order();
         String status = switch (checkout.phase()) {
             case AUTHORIZING -> checkout.awaitsShopper() ? "requires_action" : "pending";
@@ -70,23 +74,28 @@ public final class Views {
                 status,
                 checkout.reason() == Checkout.Reason.NONE ? "" : Json.name(checkout.reason()),
                 json);
-        json.writeStringProperty("shopper", order.shopper()).writeStringProperty("currency", order.currency());
+        json.writeStringProperty("shopper", order.shopperText()).writeStringProperty("currency", order.currencyText());
         json.writeNumberProperty("timeout_s", order.timeoutS());
         if (order.needsCard()) {
             GatewayJson.write(checkout.gateway(), checkout.key(), roster, json);
         }
-        json.writeStringProperty("capture", order.manualCapture() ? "manual" : "automatic")
+        json.writeConstantProperty("capture", order.manualCapture() ? "manual" : "automatic")
                 .writeArrayPropertyStart("legs");
-        for (int i = 0; i < order.legs().size(); i++) {
-            Order.Leg leg = order.legs().get(i);
-            split(leg.split(), FundingJson.party(leg.seller(), json.writeStartObject()));
-            FundingJson.write(leg.funding(), leg.split().amount(), json);
+        for (int i = 0; i < order.legCount(); i++) {
+            Split split = order.split(i);
+            json.writeStartObject();
+            split(
+                    split,
+                    order.hasFunding()
+                            ? FundingJson.party(order.seller(i).toString(), json)
+                            : json.writeStringProperty("seller", order.seller(i)));
+            FundingJson.write(order.funding(i), split.amount(), json);
             payable(order.deferral(i), json);
             NoteViews.leg(checkout, i, json);
             LegView.progress(checkout, i, json);
             json.writeEndObject();
         }
-        json.writeEndArray().writeStringProperty("created_at", Json.time(checkout.createdAtMs()));
+        json.writeEndArray().writeStringProperty("created_at", Json.timeText(checkout.createdAtMs()));
         if (order.hasFunding()) {
             json.writeNumberProperty("card_amount", order.cardTotal());
         }
@@ -99,19 +108,19 @@ public final class Views {
         }
         ThreeDSecureJson.write(checkout, json);
         if (checkout.isFinal()) {
-            json.writeStringProperty("finished_at", Json.time(checkout.changedAtMs()));
+            json.writeStringProperty("finished_at", Json.timeText(checkout.changedAtMs()));
         }
     }
 
-    private static void payable(@Nullable Deferral deferral, JsonGenerator json) {
+    private static void payable(@Nullable Deferral deferral, JsonBuffer json) {
         if (deferral != null && deferral.hasTime()) {
-            json.writeStringProperty("payable_at", Json.time(deferral.payableAtMs()));
+            json.writeStringProperty("payable_at", Json.timeText(deferral.payableAtMs()));
         } else if (deferral != null) {
             json.writeBooleanProperty("payable_on_release", true);
         }
     }
 
-    public static void refund(Refund refund, JsonGenerator json) {
+    public static void refund(Refund refund, JsonBuffer json) {
         boolean failed = refund.isFinal() && refund.phase() != Refund.Phase.SUCCEEDED;
         transfer(refund, refund.phase(), failed, json);
         FundingJson.party(refund.seller(), json.writeStringProperty("checkout", Saga.ownerOf(refund.key())));
@@ -126,7 +135,7 @@ public final class Views {
         NoteViews.refundNote(refund.note(), json);
     }
 
-    public static void payout(Payout payout, GatewayRoster roster, JsonGenerator json) {
+    public static void payout(Payout payout, GatewayRoster roster, JsonBuffer json) {
         boolean failed = payout.isFinal() && !payout.step().hasSucceeded();
         transfer(payout, payout.phase(), failed, json);
         json.writeStringProperty("seller", Saga.ownerOf(payout.key()))
@@ -144,25 +153,25 @@ public final class Views {
         }
     }
 
-    private static void finishedAt(long atMs, JsonGenerator json) {
+    private static void finishedAt(long atMs, JsonBuffer json) {
         if (atMs != FinishTime.UNKNOWN) {
             json.writeStringProperty("finished_at", Json.time(atMs));
         }
     }
 
     /** A failed phase is shown as the reason. */
-    private static void transfer(Saga saga, Enum<?> phase, boolean failed, JsonGenerator json) {
+    private static void transfer(Saga saga, Enum<?> phase, boolean failed, JsonBuffer json) {
         state(Saga.idOf(saga.key()), saga, failed ? "failed" : Json.name(phase), failed ? Json.name(phase) : "", json);
     }
 
-    private static void state(String id, Saga saga, String status, String reason, JsonGenerator json) {
+    private static void state(String id, Saga saga, String status, String reason, JsonBuffer json) {
         json.writeStringProperty("id", id)
-                .writeStringProperty("status", status)
+                .writeConstantProperty("status", status)
                 .writeNumberProperty("version", saga.version());
         Json.optional(json, "reason", reason);
     }
 
-    static void split(Split split, JsonGenerator json) {
+    static void split(Split split, JsonBuffer json) {
         json.writeNumberProperty("amount", split.amount())
                 .writeNumberProperty("fee", split.fee())
                 .writeNumberProperty("tax", split.tax());
@@ -182,7 +191,7 @@ public final class Views {
     }
 
     public static void entry(
-            int ledgerShard, long position, PostedEntry posted, GatewayRoster roster, JsonGenerator json) {
+            int ledgerShard, long position, PostedEntry posted, GatewayRoster roster, JsonBuffer json) {
         Entry entry = posted.entry();
         json.writeStringProperty("id", entryId(ledgerShard, position))
                 .writeStringProperty("kind", Json.name(entry.kind()));

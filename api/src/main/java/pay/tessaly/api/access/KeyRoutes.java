@@ -26,7 +26,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
-import tools.jackson.core.JsonGenerator;
+import pay.tessaly.engine.json.JsonBuffer;
 
 /** Making, listing, revoking and reinstating keys. */
 public final class KeyRoutes {
@@ -160,7 +160,7 @@ public final class KeyRoutes {
         return ApiKey.all(exchange.placement().settings());
     }
 
-    private static void show(ApiKey key, JsonGenerator json) {
+    private static void show(ApiKey key, JsonBuffer json) {
         json.writeStringProperty("name", key.name())
                 .writeStringProperty("scope", key.scope().label())
                 .writeStringProperty("created_at", Json.time(key.createdAtMs()))

@@ -20,13 +20,13 @@ import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.shard.Intake;
 import pay.tessaly.money.saga.Saga;
-import tools.jackson.core.JsonGenerator;
 
 /** The calls that take a restored cluster through its {@link RecoveryStage}s. Each can be repeated. */
 public final class RestoreRoutes {
@@ -266,7 +266,7 @@ public final class RestoreRoutes {
         return RecoveryStage.of(exchange.placement());
     }
 
-    private static JsonGenerator writeStage(Exchange exchange, JsonGenerator json) {
+    private static JsonBuffer writeStage(Exchange exchange, JsonBuffer json) {
         return json.writeStringProperty("stage", Json.name(stage(exchange)));
     }
 }

@@ -7,7 +7,7 @@ import pay.tessaly.engine.gateway.CallProgress;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
-import tools.jackson.core.JsonGenerator;
+import pay.tessaly.engine.json.JsonBuffer;
 
 /** Why an open payment isn't final yet. Of several that apply, the first is the one to tell. */
 enum Cause {
@@ -38,7 +38,7 @@ enum Cause {
         this.explanation = explanation;
     }
 
-    void show(long forMs, List<CallProgress> calls, Placement placement, JsonGenerator json) {
+    void show(long forMs, List<CallProgress> calls, Placement placement, JsonBuffer json) {
         References references = new References(placement.clusterName());
         json.writeObjectPropertyStart("waiting")
                 .writeStringProperty("cause", Json.name(this))

@@ -8,11 +8,11 @@ import java.util.function.Predicate;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.metrics.Times;
 import pay.tessaly.engine.shard.Intake;
-import tools.jackson.core.JsonGenerator;
 
 /** The overview as JSON. Its readings come from {@link Rates}. */
 record OverviewView(long wallMs, Placement placement, List<String> answered, Readings readings, Overview.Books books) {
@@ -29,7 +29,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
     private static final int STRAY_UNKNOWN_OUTCOMES = 2;
     private static final long STRAY_UNKNOWN_FOR_MS = 10_000;
 
-    void write(JsonGenerator json) {
+    void write(JsonBuffer json) {
         json.writeStringProperty("at", Json.time(wallMs)).writeStringProperty("books", Json.name(books));
         json.writePOJOProperty(
                 "paused",
@@ -53,7 +53,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                         .writeNumberProperty("lag_ms", readings.total(Metric.OUTBOX_LAG)));
     }
 
-    private void cluster(JsonGenerator json) {
+    private void cluster(JsonBuffer json) {
         Set<String> present = Set.copyOf(answered);
         json.writeNumberProperty("nodes", placement.members().size())
                 .writePOJOProperty(
@@ -76,7 +76,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                         "replicas_behind", sum(Metric.REPLICAS, labels -> BEHIND.contains(labels.getFirst())));
     }
 
-    private void checkouts(JsonGenerator json) {
+    private void checkouts(JsonBuffer json) {
         json.writeNumberProperty("open", readings.total(Metric.OPEN_CHECKOUTS))
                 .writeNumberProperty(
                         "accepted_per_s",
@@ -87,7 +87,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
         rates(json, "finished_per_s", Metric.CHECKOUTS);
     }
 
-    private void requests(JsonGenerator json) {
+    private void requests(JsonBuffer json) {
         json.writeNumberProperty("per_s", rate(Metric.HTTP_REQUESTS, _ -> true))
                 .writeNumberProperty("refused_per_s", rate(Metric.REFUSALS, _ -> true));
         latency(json, "submit_ms", Metric.HTTP_REQUEST_DURATION, labels -> isCheckout("PUT", labels));
@@ -102,7 +102,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                         .writeNumberProperty("per_s", perSecond(each.getValue()[0])));
     }
 
-    private void gateway(JsonGenerator json) {
+    private void gateway(JsonBuffer json) {
         double calls = rate(Metric.GATEWAY_CALLS, _ -> true);
         double failed = rate(Metric.GATEWAY_CALLS, labels -> FAILED_CALLS.contains(labels.getFirst()));
         json.writeStringProperty("health", health(calls, failed))
@@ -127,7 +127,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
     }
 
     /** Left out if nothing was timed. */
-    private void latency(JsonGenerator json, String name, Metric metric, Predicate<List<String>> wanted) {
+    private void latency(JsonBuffer json, String name, Metric metric, Predicate<List<String>> wanted) {
         readings.series(metric).entrySet().stream()
                 .filter(each -> wanted.test(each.getKey()))
                 .map(Map.Entry::getValue)
@@ -139,7 +139,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                                 .writeNumberProperty("p99", Times.quantileMs(cells, 0.99))));
     }
 
-    private void rates(JsonGenerator json, String name, Metric metric) {
+    private void rates(JsonBuffer json, String name, Metric metric) {
         object(
                 json,
                 name,
@@ -169,7 +169,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
         return perPeriod * 1000.0 / Rates.PERIOD_MS;
     }
 
-    private static void object(JsonGenerator json, String name, Runnable fields) {
+    private static void object(JsonBuffer json, String name, Runnable fields) {
         json.writeObjectPropertyStart(name);
         fields.run();
         json.writeEndObject();

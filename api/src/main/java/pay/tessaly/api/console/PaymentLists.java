@@ -5,13 +5,13 @@ import java.util.List;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.leader.Inspector;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.saga.OperationRef;
-import tools.jackson.core.JsonGenerator;
 
 /** The cluster's stuck checkouts, refunds and payouts, and its latest checkouts. */
 final class PaymentLists {
@@ -75,7 +75,7 @@ final class PaymentLists {
         return exchange.target().whole("limit", 1, most, DEFAULT_LIMIT);
     }
 
-    private static void show(OpenTransfer transfer, Exchange exchange, JsonGenerator json) {
+    private static void show(OpenTransfer transfer, Exchange exchange, JsonBuffer json) {
         long wallMs = exchange.reactor().loop().wallMs();
         OperationRef ref = transfer.ref();
         json.writeStringProperty("type", Json.name(ref.kind()))

@@ -21,11 +21,11 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.query.WaitRank;
 import pay.tessaly.money.saga.Reply;
-import tools.jackson.core.JsonGenerator;
 
 /** The first few sagas of the whole cluster, in some order. Each node asks the shards that it leads. */
 final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> {
@@ -67,7 +67,7 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
     }
 
     /** @param query one for the stuck must ask for one more than a page, to learn whether there are more */
-    void serve(Exchange exchange, InspectionQuery query, BiConsumer<T, JsonGenerator> view) {
+    void serve(Exchange exchange, InspectionQuery query, BiConsumer<T, JsonBuffer> view) {
         reactor.loop()
                 .execute(() -> scatterGather.ask(
                         this, query, result -> exchange.resume(() -> show(exchange, query, result.answer(), view))));
@@ -87,7 +87,7 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
         return new WaitRank(Long.parseLong(parts.group(1)), parts.group(2));
     }
 
-    private void show(Exchange exchange, InspectionQuery query, Found<T> found, BiConsumer<T, JsonGenerator> view) {
+    private void show(Exchange exchange, InspectionQuery query, Found<T> found, BiConsumer<T, JsonBuffer> view) {
         int shards = items.kinds.stream()
                 .mapToInt(kind -> exchange.placement().shards(kind).size())
                 .sum();

@@ -12,6 +12,7 @@ import pay.tessaly.engine.gateway.CallProgress;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -22,11 +23,10 @@ import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
-import tools.jackson.core.JsonGenerator;
 
 /** An inspected checkout as JSON. */
 record TimelineView(Exchange exchange, Inspection inspection) {
-    void summary(JsonGenerator json) {
+    void summary(JsonBuffer json) {
         Checkout checkout = inspection.checkout();
         Views.checkoutFor(exchange).accept(checkout, json);
         json.writeNumberProperty("total", checkout.order().grossTotal());
@@ -59,7 +59,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         LateFailures.read(exchange, checkout.key(), steps, failed -> exchange.json(200, json -> whole(failed, json)));
     }
 
-    private void whole(LateFailures failed, JsonGenerator json) {
+    private void whole(LateFailures failed, JsonBuffer json) {
         Checkout checkout = inspection.checkout();
         summary(json);
         if (checkout.requester().actor().isEmpty()) {
@@ -94,11 +94,11 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         json.writeEndArray();
     }
 
-    private void operation(JsonGenerator json, LateFailures failed, Kind kind, Order.Leg leg, Step step) {
+    private void operation(JsonBuffer json, LateFailures failed, Kind kind, Order.Leg leg, Step step) {
         operation(json, failed, kind, leg.seller(), leg.card() - step.withheld(), step);
     }
 
-    private void operation(JsonGenerator json, LateFailures failed, Kind kind, String seller, long amount, Step step) {
+    private void operation(JsonBuffer json, LateFailures failed, Kind kind, String seller, long amount, Step step) {
         if (step.isUnused() || step.isWaived()) {
             return;
         }
@@ -121,7 +121,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         json.writeEndObject();
     }
 
-    private static void progress(CallProgress call, JsonGenerator json) {
+    private static void progress(CallProgress call, JsonBuffer json) {
         json.writeObjectPropertyStart("progress")
                 .writeStringProperty("activity", Json.name(call.activity()))
                 .writeNumberProperty("requests", call.requests())

@@ -19,6 +19,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
@@ -32,7 +33,6 @@ import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.Stored;
-import tools.jackson.core.JsonGenerator;
 
 /** Events, as the feed and the webhooks show them. */
 public final class EventViews {
@@ -62,7 +62,7 @@ public final class EventViews {
         return view(event, placement, (checkout, json) -> Views.checkoutForWebhook(checkout, roster, json));
     }
 
-    private static Event.View view(Event event, Placement placement, BiConsumer<Checkout, JsonGenerator> showCheckout) {
+    private static Event.View view(Event event, Placement placement, BiConsumer<Checkout, JsonBuffer> showCheckout) {
         GatewayRoster roster = GatewayRoster.of(placement);
         if (event.kind() != Stored.FILED) {
             return view(event, roster, showCheckout);
@@ -85,8 +85,7 @@ public final class EventViews {
                 json -> Views.entry(ledgerShard, placed.position(), placed.posted(), roster, json));
     }
 
-    private static Event.View view(
-            Event event, GatewayRoster roster, BiConsumer<Checkout, JsonGenerator> showCheckout) {
+    private static Event.View view(Event event, GatewayRoster roster, BiConsumer<Checkout, JsonBuffer> showCheckout) {
         Decoder in = new Decoder(event.value());
         String key = event.key();
         return switch (event.kind()) {

@@ -21,11 +21,11 @@ import pay.tessaly.backoffice.events.WebhookSuspension;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.WebUrls;
-import tools.jackson.core.JsonGenerator;
 
 /** Adds, lists and removes webhooks. */
 public record WebhookRoutes(Seal seal) {
@@ -180,7 +180,7 @@ public record WebhookRoutes(Seal seal) {
         });
     }
 
-    private static JsonGenerator view(Webhook webhook, JsonGenerator json) {
+    private static JsonBuffer view(Webhook webhook, JsonBuffer json) {
         return json.writeStringProperty("id", webhook.id())
                 .writeStringProperty("url", webhook.url().toString())
                 .writePOJOProperty("types", webhook.types())

@@ -9,11 +9,11 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.statement.AccountPage;
 import pay.tessaly.money.statement.LedgerQuery;
-import tools.jackson.core.JsonGenerator;
 
 /** One page of the sellers' balances, or of those that are below zero. It goes through the ledger shards' accounts in order. */
 public final class AccountSearch {
@@ -75,7 +75,7 @@ public final class AccountSearch {
         });
     }
 
-    private void show(AccountPage.Row account, JsonGenerator json) {
+    private void show(AccountPage.Row account, JsonBuffer json) {
         json.writeStringProperty("seller", account.seller()).writeStringProperty("currency", account.currency());
         if (onlyInDebt) {
             json.writeNumberProperty(

@@ -14,11 +14,11 @@ import pay.tessaly.api.Target;
 import pay.tessaly.api.Times;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.statement.Span;
-import tools.jackson.core.JsonGenerator;
 
 /** One page of who did what, merged from all shards by time. */
 public final class AuditFeed {
@@ -83,7 +83,7 @@ public final class AuditFeed {
         });
     }
 
-    private static void view(AuditLog.Line line, JsonGenerator json) {
+    private static void view(AuditLog.Line line, JsonBuffer json) {
         Act act = line.act();
         Requesters.write(
                 act.requester(),

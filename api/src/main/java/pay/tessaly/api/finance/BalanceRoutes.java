@@ -17,6 +17,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -25,7 +26,6 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.statement.LedgerQuery;
-import tools.jackson.core.JsonGenerator;
 
 /** Balances. A platform account is the sum of every ledger shard's slice, each read linearizably. */
 public final class BalanceRoutes {
@@ -128,7 +128,7 @@ public final class BalanceRoutes {
                                         each.getValue(), json.writeStringProperty("currency", each.getKey())))));
     }
 
-    private static void byClass(Totals totals, JsonGenerator json) {
+    private static void byClass(Totals totals, JsonBuffer json) {
         json.writeNumberProperty("debits", sum(totals::debits)).writeNumberProperty("credits", sum(totals::credits));
         Json.objects(
                 json,
@@ -137,7 +137,7 @@ public final class BalanceRoutes {
                 account -> sides(totals, account, json.writeStringProperty("account", account.nameFor("*"))));
     }
 
-    private static void sides(Totals totals, Account account, JsonGenerator json) {
+    private static void sides(Totals totals, Account account, JsonBuffer json) {
         json.writeNumberProperty("debits", totals.debits(account))
                 .writeNumberProperty("credits", totals.credits(account))
                 .writeNumberProperty("balance", totals.balance(account));

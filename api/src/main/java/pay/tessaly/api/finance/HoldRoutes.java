@@ -12,13 +12,13 @@ import pay.tessaly.api.backup.RestoreHolds;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Hold;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Origin;
-import tools.jackson.core.JsonGenerator;
 
 /** Holds on payouts. The calls for one seller and for all differ only in their path. */
 public record HoldRoutes(boolean forAll) {
@@ -110,7 +110,7 @@ public record HoldRoutes(boolean forAll) {
                         200, json -> Json.objects(json, "holds", answer.list(Hold::read), hold -> show(hold, json))));
     }
 
-    private static void show(Hold hold, JsonGenerator json) {
+    private static void show(Hold hold, JsonBuffer json) {
         json.writeStringProperty("id", hold.id())
                 .writeStringProperty("status", hold.released() ? "released" : "active");
         Json.optional(json, "seller", hold.seller());

@@ -20,13 +20,13 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.journal.QuarterHours;
 import pay.tessaly.money.journal.Standing;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.money.statement.Span;
-import tools.jackson.core.JsonGenerator;
 
 /** One request for a period's figures, summed over the ledger shards. */
 final class LedgerSummary {
@@ -127,7 +127,7 @@ final class LedgerSummary {
         });
     }
 
-    private static void list(String section, Map<String, Map<String, BigInteger>> byName, JsonGenerator json) {
+    private static void list(String section, Map<String, Map<String, BigInteger>> byName, JsonBuffer json) {
         Json.objects(json, section + 's', byName.entrySet(), each -> {
             Json.optional(json, section, each.getKey());
             each.getValue().forEach(json::writeNumberProperty);

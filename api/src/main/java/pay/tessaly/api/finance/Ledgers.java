@@ -14,6 +14,7 @@ import pay.tessaly.api.Valid;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
@@ -22,7 +23,6 @@ import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.statement.LedgerQuery;
-import tools.jackson.core.JsonGenerator;
 
 /** What the routes of this package share: calling a ledger shard, paging, and reasons. */
 final class Ledgers {
@@ -101,11 +101,7 @@ final class Ledgers {
 
     /** Answers with a page of a {@link Trail}. */
     static <T> void showPage(
-            Exchange exchange,
-            String name,
-            Decoder page,
-            Function<Decoder, T> reader,
-            BiConsumer<T, JsonGenerator> view) {
+            Exchange exchange, String name, Decoder page, Function<Decoder, T> reader, BiConsumer<T, JsonBuffer> view) {
         exchange.json(200, json -> {
             Json.objects(json, name, page.list(reader), item -> view.accept(item, json));
             long next = page.number();
@@ -113,7 +109,7 @@ final class Ledgers {
         });
     }
 
-    static void next(String cursor, JsonGenerator json) {
+    static void next(String cursor, JsonBuffer json) {
         Json.optional(json.writeBooleanProperty("more", !cursor.isEmpty()), "next", cursor);
     }
 }

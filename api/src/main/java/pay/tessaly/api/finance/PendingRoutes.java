@@ -12,6 +12,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
@@ -21,7 +22,6 @@ import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.pending.Positions;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.statement.LedgerQuery;
-import tools.jackson.core.JsonGenerator;
 
 /** The funds of legs that aren't payable at once. They are kept by the seller's ledger shard. */
 public final class PendingRoutes {
@@ -133,7 +133,7 @@ public final class PendingRoutes {
                 }));
     }
 
-    public static void view(Funds funds, JsonGenerator json) {
+    public static void view(Funds funds, JsonBuffer json) {
         json.writeStringProperty("checkout", funds.checkout())
                 .writeStringProperty("seller", funds.seller())
                 .writeStringProperty("status", funds.isPending() ? "pending" : "released")

@@ -11,6 +11,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
 import pay.tessaly.backoffice.payouts.OtherHoldings;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Progress;
@@ -20,7 +21,6 @@ import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.statement.LedgerQuery;
-import tools.jackson.core.JsonGenerator;
 
 /** What a payout run would pay, and whom one didn't. */
 public final class RunReports {
@@ -57,7 +57,7 @@ public final class RunReports {
     }
 
     /** What a source has paid for a sale never reaches a gateway. Payouts and refunds that are under way have their share of it first, and a retired gateway pays nothing. */
-    private static void showCover(BigInteger due, Totals totals, Holdings held, JsonGenerator json) {
+    private static void showCover(BigInteger due, Totals totals, Holdings held, JsonBuffer json) {
         BigInteger available = Stream.of(Account.CLEARING, Account.IN_TRANSIT, Account.REFUNDS_DUE)
                 .map(totals::balance)
                 .reduce(BigInteger.ZERO, BigInteger::add)

@@ -14,6 +14,7 @@ import pay.tessaly.api.Times;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -26,7 +27,6 @@ import pay.tessaly.money.finance.Tally;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Verdict;
-import tools.jackson.core.JsonGenerator;
 
 /** Payout runs and their schedules. */
 public final class RunRoutes {
@@ -117,11 +117,11 @@ public final class RunRoutes {
                 page -> Ledgers.showPage(exchange, "runs", page, Run::read, (run, json) -> show(exchange, run, json)));
     }
 
-    private static void show(Exchange exchange, Run run, JsonGenerator json) {
+    private static void show(Exchange exchange, Run run, JsonBuffer json) {
         show(GatewayRoster.of(exchange.placement()), run, json);
     }
 
-    public static void show(GatewayRoster roster, Run run, JsonGenerator json) {
+    public static void show(GatewayRoster roster, Run run, JsonBuffer json) {
         String ending = run.canceled() ? "canceled" : "completed";
         String going = run.canceled() ? "canceling" : "running";
         json.writeStringProperty("id", run.id()).writeStringProperty("status", run.isFinal() ? ending : going);
@@ -134,12 +134,12 @@ public final class RunRoutes {
         }
     }
 
-    private static void progress(Progress progress, JsonGenerator json) {
+    private static void progress(Progress progress, JsonBuffer json) {
         json.writeNumberProperty("accounts", progress.accounts()).writeNumberProperty("examined", progress.examined());
         Progress.Fate.ALL.forEach(fate -> show(Json.name(fate), progress.of(fate), json));
     }
 
-    static void show(String name, Tally tally, JsonGenerator json) {
+    static void show(String name, Tally tally, JsonBuffer json) {
         json.writeObjectPropertyStart(name)
                 .writeNumberProperty("count", tally.count())
                 .writeNumberProperty("amount", tally.amount())
@@ -208,7 +208,7 @@ public final class RunRoutes {
         exchange.json(200, json -> show(exchange, Schedule.read(answer), json));
     }
 
-    private static void show(Exchange exchange, Schedule schedule, JsonGenerator json) {
+    private static void show(Exchange exchange, Schedule schedule, JsonBuffer json) {
         json.writeStringProperty("id", schedule.id())
                 .writeStringProperty("status", schedule.stopped() ? "stopped" : "active");
         show(exchange, schedule.plan().terms(), json);
@@ -223,11 +223,11 @@ public final class RunRoutes {
                 GatewayJson.wanted(exchange, body));
     }
 
-    static void show(Exchange exchange, Terms terms, JsonGenerator json) {
+    static void show(Exchange exchange, Terms terms, JsonBuffer json) {
         show(GatewayRoster.of(exchange.placement()), terms, json);
     }
 
-    private static void show(GatewayRoster roster, Terms terms, JsonGenerator json) {
+    private static void show(GatewayRoster roster, Terms terms, JsonBuffer json) {
         if (terms.gateway().isRecorded()) {
             GatewayJson.write(terms.gateway(), "", roster, json);
         }

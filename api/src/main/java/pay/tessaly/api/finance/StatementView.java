@@ -16,6 +16,7 @@ import pay.tessaly.api.Views;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Adjustment;
@@ -25,7 +26,6 @@ import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.money.statement.Span;
 import pay.tessaly.money.statement.Statement;
-import tools.jackson.core.JsonGenerator;
 
 /** A page of a statement, as JSON or CSV. */
 record StatementView(
@@ -36,13 +36,13 @@ record StatementView(
     /** An entry, with what it did to the payable balance, and the totals after it. */
     private record Line(PlacedEntry placed, BigInteger change, Totals after) {}
 
-    static void balances(Totals totals, JsonGenerator json) {
+    static void balances(Totals totals, JsonBuffer json) {
         json.writeNumberProperty("payable", totals.balance(PAYABLE))
                 .writeNumberProperty("in_transit", totals.balance(IN_TRANSIT))
                 .writeNumberProperty("pending", totals.balance(PENDING));
     }
 
-    void json(JsonGenerator json) {
+    void json(JsonBuffer json) {
         json.writeStringProperty("seller", query.seller())
                 .writeStringProperty("currency", query.currency())
                 .writeBooleanProperty("closed", closed)
@@ -56,7 +56,7 @@ record StatementView(
         Ledgers.next(next(), json);
     }
 
-    private static void balances(String name, Totals totals, JsonGenerator json) {
+    private static void balances(String name, Totals totals, JsonBuffer json) {
         balances(totals, json.writeObjectPropertyStart(name));
         json.writeEndObject();
     }

@@ -10,13 +10,13 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.HeldTax;
 import pay.tessaly.money.finance.Remittance;
-import tools.jackson.core.JsonGenerator;
 
 /** Remittances of held tax. */
 public final class TaxRoutes {
@@ -62,7 +62,7 @@ public final class TaxRoutes {
         exchange.json(200, json -> show(Remittance.read(answer), json));
     }
 
-    private static void show(Remittance remittance, JsonGenerator json) {
+    private static void show(Remittance remittance, JsonBuffer json) {
         json.writeStringProperty("id", remittance.id());
         if (remittance.position() == Remittance.REFUSED) {
             json.writeStringProperty("status", "failed").writeStringProperty("reason", "exceeds_held");

@@ -12,10 +12,10 @@ import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.verify.Findings;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Head;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
-import tools.jackson.core.JsonGenerator;
 
 /** Starts a verification of every ledger shard. The same request again tells how far it has got. */
 public final class VerifyRoute {
@@ -67,7 +67,7 @@ public final class VerifyRoute {
         return all.stream().allMatch(each -> each.faults().isEmpty()) ? "passed" : "failed";
     }
 
-    private static void show(Map.Entry<Integer, Findings> shard, JsonGenerator json) {
+    private static void show(Map.Entry<Integer, Findings> shard, JsonBuffer json) {
         Findings findings = shard.getValue();
         json.writeNumberProperty("ledger_shard", shard.getKey())
                 .writeNumberProperty("entries_read", findings.entriesRead())

@@ -22,6 +22,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.TermsInForce;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -29,7 +30,6 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.Schedule;
-import tools.jackson.core.JsonGenerator;
 
 /** Adds, changes, retires and lists gateways. */
 public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gateways) {
@@ -181,7 +181,7 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
     }
 
     /** Its health is as this node sees it. */
-    private void view(Exchange exchange, GatewayEntry entry, JsonGenerator json) {
+    private void view(Exchange exchange, GatewayEntry entry, JsonBuffer json) {
         Reactor reactor = exchange.reactor();
         var terms = new TermsInForce(reactor, entry.place(), links.flags());
         json.writeStringProperty("name", entry.name())
@@ -205,7 +205,7 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
         Json.optional(json.writeBooleanProperty("healthy", problem.isEmpty()), "problem", problem);
     }
 
-    private static void writeRate(String name, int perS, JsonGenerator json) {
+    private static void writeRate(String name, int perS, JsonBuffer json) {
         if (perS > 0) {
             json.writeNumberProperty(name, perS);
         }

@@ -20,7 +20,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.json.Json;
-import tools.jackson.core.JsonGenerator;
+import pay.tessaly.engine.json.JsonBuffer;
 
 /** Turning the archive on, choosing whether to wait for it and how much history stays local, and looking at it. */
 record ArchiveRoutes(ArchiveControl archive) {
@@ -176,7 +176,7 @@ record ArchiveRoutes(ArchiveControl archive) {
                 exchange.resume(() -> exchange.json(200, json -> show(status, exchange.placement(), json))));
     }
 
-    private static void show(@Nullable ArchiveStatus status, Placement placement, JsonGenerator json) {
+    private static void show(@Nullable ArchiveStatus status, Placement placement, JsonBuffer json) {
         Stage stage = status == null ? Stage.OFF : status.setting().stage();
         json.writeStringProperty("state", Json.name(stage == Stage.CLOSED ? Stage.CLOSING : stage));
         if (status != null) {

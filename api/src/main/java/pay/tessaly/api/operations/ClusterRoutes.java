@@ -24,8 +24,8 @@ import pay.tessaly.cluster.placement.SilentZones;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.ShardKinds;
-import tools.jackson.core.JsonGenerator;
 
 /** Founding the cluster, looking at it, and taking nodes out of it. */
 public final class ClusterRoutes {
@@ -112,7 +112,7 @@ public final class ClusterRoutes {
         return replicas;
     }
 
-    private static void showTolerance(Placement placement, JsonGenerator json) {
+    private static void showTolerance(Placement placement, JsonBuffer json) {
         FaultTolerance tolerance = FaultTolerance.of(placement);
         json.writeNumberProperty("replicas", placement.shards().getLast().replicas())
                 .writeNumberProperty(
@@ -162,7 +162,7 @@ public final class ClusterRoutes {
                         .orElse(ReplicaStatus.State.LOADING));
     }
 
-    private static void show(HealthReport health, JsonGenerator json) {
+    private static void show(HealthReport health, JsonBuffer json) {
         Json.objects(
                 json.writeBooleanProperty("impaired", health.impaired()),
                 "failing_checks",
@@ -171,7 +171,7 @@ public final class ClusterRoutes {
                         .writeStringProperty("detail", failure.detail()));
     }
 
-    private static void show(ClusterStatus status, JsonGenerator json) {
+    private static void show(ClusterStatus status, JsonBuffer json) {
         Placement placement = status.placement();
         int[] leaders = status.leaders();
         json.writeStringProperty("cluster", placement.clusterName())

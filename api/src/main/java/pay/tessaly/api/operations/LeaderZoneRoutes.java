@@ -10,7 +10,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
-import tools.jackson.core.JsonGenerator;
+import pay.tessaly.engine.json.JsonBuffer;
 
 /** Setting and clearing the {@link LeaderZones}. */
 final class LeaderZoneRoutes {
@@ -62,7 +62,7 @@ final class LeaderZoneRoutes {
                 LeaderZones.SETTING, zones.toSetting(), () -> exchange.json(200, json -> show(zones, "zone", json)));
     }
 
-    static void show(LeaderZones zones, String nameOfFirst, JsonGenerator json) {
+    static void show(LeaderZones zones, String nameOfFirst, JsonBuffer json) {
         List<String> inOrder = zones.inOrder();
         if (!inOrder.isEmpty()) {
             json.writeStringProperty(nameOfFirst, inOrder.getFirst())

@@ -23,9 +23,9 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Saga;
-import tools.jackson.core.JsonGenerator;
 
 /** Gathers one page of a search from several shards. Its cursor has a place in each, and 0 for the top. */
 final class OrderSearch {
@@ -38,7 +38,7 @@ final class OrderSearch {
 
     /** @param next a cursor, or empty after the last page */
     record Page(List<Saga> sagas, String next, boolean isComplete) {
-        void writePaging(JsonGenerator json) {
+        void writePaging(JsonBuffer json) {
             Json.optional(json.writeBooleanProperty("more", !next.isEmpty()), "next", next);
         }
     }

@@ -15,6 +15,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -22,7 +23,6 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Transfer;
-import tools.jackson.core.JsonGenerator;
 
 /** A request about one saga. It answers with the saga, after the wait that the request asks for. */
 final class SagaCall<S extends Saga> {
@@ -40,7 +40,7 @@ final class SagaCall<S extends Saga> {
     private final Shard shard;
     private final String key;
     private final BiFunction<String, Decoder, S> reader;
-    private final BiConsumer<S, JsonGenerator> view;
+    private final BiConsumer<S, JsonBuffer> view;
     private final Query.Until until;
     private final long deadlineMs;
     /** If the call is about one leg, its wait and its status code go by that. */
@@ -56,7 +56,7 @@ final class SagaCall<S extends Saga> {
             Shard shard,
             String key,
             BiFunction<String, Decoder, S> reader,
-            BiConsumer<S, JsonGenerator> view) {
+            BiConsumer<S, JsonBuffer> view) {
         this.exchange = exchange;
         this.shard = shard;
         this.key = key;

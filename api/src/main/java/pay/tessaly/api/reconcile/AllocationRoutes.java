@@ -14,6 +14,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -24,7 +25,6 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
-import tools.jackson.core.JsonGenerator;
 
 /** Moves a chargeback's cost from its seller to the platform. */
 public final class AllocationRoutes {
@@ -109,7 +109,7 @@ public final class AllocationRoutes {
         exchange.json(200, json -> view(ChargebackAllocation.read(saved), json));
     }
 
-    public static void view(ChargebackAllocation allocation, JsonGenerator json) {
+    public static void view(ChargebackAllocation allocation, JsonBuffer json) {
         FundingJson.party(allocation.seller(), json.writeStringProperty("checkout", allocation.checkout()))
                 .writeStringProperty("gateway_operation", allocation.operation())
                 .writeStringProperty("currency", allocation.currency())

@@ -12,10 +12,10 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
-import tools.jackson.core.JsonGenerator;
 
 /** Lists, shows and resolves breaks. */
 public final class BreakRoutes {
@@ -105,13 +105,13 @@ public final class BreakRoutes {
                         }));
     }
 
-    public static void view(Break shown, GatewayRoster roster, JsonGenerator json) {
+    public static void view(Break shown, GatewayRoster roster, JsonBuffer json) {
         view(shown, json);
         GatewayJson.writeIfKnown(
                 "gateway_name", shown.difference().gateway(), shown.difference().owner(), roster, json);
     }
 
-    private static void view(Break shown, JsonGenerator json) {
+    private static void view(Break shown, JsonBuffer json) {
         Difference difference = shown.difference();
         Movement.Type type = difference.either().type();
         json.writeStringProperty("id", shown.id())
@@ -142,7 +142,7 @@ public final class BreakRoutes {
         }
     }
 
-    private static void side(String name, @Nullable Movement side, JsonGenerator json) {
+    private static void side(String name, @Nullable Movement side, JsonBuffer json) {
         if (side != null && !side.currency().isEmpty()) {
             json.writeObjectPropertyStart(name)
                     .writeStringProperty("currency", side.currency())

@@ -8,9 +8,9 @@ import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
-import tools.jackson.core.JsonGenerator;
 
 /** Lists the late facts that are booked. */
 public final class LateFactRoute {
@@ -62,13 +62,13 @@ public final class LateFactRoute {
         });
     }
 
-    public static void view(LateFact fact, GatewayRoster roster, JsonGenerator json) {
+    public static void view(LateFact fact, GatewayRoster roster, JsonBuffer json) {
         view(fact, json);
         GatewayJson.writeIfKnown(
                 "gateway", fact.booked().gateway(), fact.booked().owner(), roster, json);
     }
 
-    private static void view(LateFact fact, JsonGenerator json) {
+    private static void view(LateFact fact, JsonBuffer json) {
         Movement movement = fact.booked().movement();
         json.writeStringProperty("id", fact.id())
                 .writeStringProperty("type", Json.name(movement.type()))

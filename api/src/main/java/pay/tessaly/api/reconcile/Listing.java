@@ -16,7 +16,7 @@ import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
-import tools.jackson.core.JsonGenerator;
+import pay.tessaly.engine.json.JsonBuffer;
 
 /**
  * Answers with one page of breaks or late facts, shard by shard and oldest first.
@@ -30,7 +30,7 @@ record Listing<T>(
         BiFunction<Integer, Integer, ReconcileQuery> query,
         Function<Decoder, T> reader,
         Function<T, String> id,
-        BiConsumer<T, JsonGenerator> view) {
+        BiConsumer<T, JsonBuffer> view) {
     static final int MAX_LIMIT = 1000;
     private static final int DEFAULT_LIMIT = 100;
 

@@ -19,7 +19,7 @@ import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
-import tools.jackson.core.JsonGenerator;
+import pay.tessaly.engine.json.JsonBuffer;
 
 /**
  * Answers with one page of breaks or late facts, merged from all shards by their time. The cursor has, for each shard,
@@ -34,7 +34,7 @@ record NewestFirst<T>(
         Function<Decoder, T> reader,
         ToIntFunction<T> number,
         ToLongFunction<T> timeMs,
-        BiConsumer<T, JsonGenerator> view) {
+        BiConsumer<T, JsonBuffer> view) {
     /** Every shard that has any is asked for a whole page. */
     private static final int MAX_LIMIT = 100;
 

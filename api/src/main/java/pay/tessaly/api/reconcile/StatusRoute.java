@@ -20,6 +20,7 @@ import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.ProfileInForce;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
@@ -29,7 +30,6 @@ import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.reconcile.Position;
 import pay.tessaly.money.reconcile.Sums;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Both sides' totals, summed over the shards. */
@@ -87,7 +87,7 @@ public final class StatusRoute {
         });
     }
 
-    private static void showPosition(Position position, JsonGenerator json) {
+    private static void showPosition(Position position, JsonBuffer json) {
         Json.objects(
                 json.writeNumberProperty("balances_up_to", position.seq()),
                 "balances",
@@ -114,7 +114,7 @@ public final class StatusRoute {
             boolean atRest,
             Map<Integer, Position> positions,
             GatewayRoster roster,
-            JsonGenerator json) {
+            JsonBuffer json) {
         Sums gateway = new Sums();
         Sums ledger = new Sums();
         accounts.keySet().forEach(currency -> gateway.add(currency, 0));

@@ -14,11 +14,11 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Stored;
-import tools.jackson.core.JsonGenerator;
 
 /** One outcome, as its record in the history. */
 public record Event(int kind, String key, byte[] value) implements Encodable {
@@ -28,8 +28,8 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
      * @param atMs when it happened, or {@link FinishTime#UNKNOWN} if release 0.2 kept no time
      * @param previousSubject what named it in an earlier release, if a reader may know it by that. Otherwise empty
      */
-    public record View(String type, String subject, long atMs, Consumer<JsonGenerator> data, String previousSubject) {
-        public View(String type, String subject, long atMs, Consumer<JsonGenerator> data) {
+    public record View(String type, String subject, long atMs, Consumer<JsonBuffer> data, String previousSubject) {
+        public View(String type, String subject, long atMs, Consumer<JsonBuffer> data) {
             this(type, subject, atMs, data, "");
         }
 
@@ -41,7 +41,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
             return "evt_" + UUID.nameUUIDFromBytes((type + ' ' + name).getBytes(UTF_8));
         }
 
-        public void write(JsonGenerator json) {
+        public void write(JsonBuffer json) {
             json.writeStringProperty("id", id());
             Json.optional(json, "previous_id", previousSubject.isEmpty() ? "" : idOf(previousSubject));
             json.writeStringProperty("type", type);

@@ -7,10 +7,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.money.saga.OperationRef;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -119,7 +119,7 @@ public record GatewayProfile(
     }
 
     /** As {@link #of} reads it. */
-    public void write(String name, JsonGenerator json) {
+    public void write(String name, JsonBuffer json) {
         json.writeObjectPropertyStart(name)
                 .writeNumberProperty("held_up_ms", heldUpMs)
                 .writeNumberProperty("search_lag_ms", searchLagMs)

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -20,7 +21,6 @@ import pay.tessaly.http.Response;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
-import tools.jackson.core.JsonGenerator;
 
 /** Speaks the gateway protocol, to the simulator or to an adapter. */
 public final class HttpGateway implements Gateway {
@@ -127,7 +127,7 @@ public final class HttpGateway implements Gateway {
         return References.key(ref.attempt() == 1 ? reference : reference + ':' + ref.attempt());
     }
 
-    private static void writeFields(GatewayCall call, JsonGenerator json) {
+    private static void writeFields(GatewayCall call, JsonBuffer json) {
         OperationRef ref = call.ref();
         if (ref.kind() != OperationRef.Kind.VOID) {
             json.writeNumberProperty("amount", call.amount());
@@ -168,7 +168,7 @@ public final class HttpGateway implements Gateway {
         }
     }
 
-    private static void label(String name, String value, JsonGenerator json) {
+    private static void label(String name, String value, JsonBuffer json) {
         json.writeObjectPropertyStart("metadata")
                 .writeStringProperty(name, value)
                 .writeEndObject();

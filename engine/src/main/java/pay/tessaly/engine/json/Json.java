@@ -8,7 +8,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
+import pay.tessaly.base.Text;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
@@ -30,6 +30,8 @@ public final class Json {
     private static final DateTimeFormatter RFC_3339 =
             new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
+    private static final ThreadLocal<JsonBuffer> BUFFERS = ThreadLocal.withInitial(JsonBuffer::new);
+    private static final int MAX_KEPT_BYTES = 64 << 10;
     private static final int DAY_MS = 86_400_000;
 
     /** Nearly every time that is shown is within a month of today. Threads may race here, since the values are immutable. */
@@ -40,12 +42,24 @@ public final class Json {
     private Json() {}
 
     /** An object with the fields that the writer gives it. */
-    public static byte[] object(Consumer<JsonGenerator> fields) {
-        return JsonWriter.object(fields);
+    public static byte[] object(Consumer<JsonBuffer> fields) {
+        JsonBuffer json = BUFFERS.get();
+        if (json.isLent) {
+            // Its fields threw, or are themselves making an object.
+            json = new JsonBuffer();
+            BUFFERS.set(json);
+        }
+        json.isLent = true;
+        fields.accept(json.writeStartObject());
+        json.isLent = false;
+        if (json.size() > MAX_KEPT_BYTES) {
+            BUFFERS.remove();
+        }
+        return json.writeEndObject().take();
     }
 
     /** Writes an array field with one object for each item. */
-    public static <T> void objects(JsonGenerator json, String name, Iterable<T> items, Consumer<T> fields) {
+    public static <T> void objects(JsonBuffer json, String name, Iterable<T> items, Consumer<T> fields) {
         json.writeArrayPropertyStart(name);
         for (T item : items) {
             json.writeStartObject();
@@ -56,13 +70,17 @@ public final class Json {
     }
 
     /** Writes a text field, unless it is empty. */
-    public static void optional(JsonGenerator json, String name, String value) {
+    public static void optional(JsonBuffer json, String name, String value) {
         if (!value.isEmpty()) {
             json.writeStringProperty(name, value);
         }
     }
 
     public static String time(long epochMs) {
+        return timeText(epochMs).toString();
+    }
+
+    public static Text timeText(long epochMs) {
         long number = Math.floorDiv(epochMs, DAY_MS);
         int slot = (int) (number & (DAYS.length - 1));
         Day day = DAYS[slot];
@@ -78,7 +96,7 @@ public final class Json {
         putTwoDigits(text, at + 6, ms / 1000 % 60);
         putTwoDigits(text, at + 9, ms / 10 % 100);
         text[at + 11] = (byte) ('0' + ms % 10);
-        return new String(text, ISO_8859_1);
+        return new Text(text, 0, text.length);
     }
 
     private static void putTwoDigits(byte[] text, int at, int value) {

@@ -56,6 +56,10 @@ final class PlainBytes {
         return word;
     }
 
+    static void putWord(byte[] bytes, int at, long word) {
+        WORD.set(bytes, at, word);
+    }
+
     /** Eight bytes, of which the first is the lowest. */
     static long wordAt(byte[] bytes, int at) {
         return (long) WORD.get(bytes, at);

@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.Text;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.json.JsonWriteFeature;
@@ -45,9 +48,9 @@ class JsonFuzzTest {
     @Test
     void writesTheBytesThatJacksonWrites() {
         for (int seed = 0; seed < SEEDS; seed++) {
-            var random = new Random(seed);
-            assertThat(new String(Json.object(json -> fields(random, 0, json)), UTF_8))
-                    .isEqualTo(new String(byJackson(STYLES.getFirst(), new Random(seed)), UTF_8));
+            var ours = new JsonBuffer();
+            byte[] expected = byJackson(STYLES.getFirst(), new Random(seed), ours);
+            assertThat(new String(ours.take(), UTF_8)).isEqualTo(new String(expected, UTF_8));
         }
     }
 
@@ -56,7 +59,7 @@ class JsonFuzzTest {
         int refused = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             var random = new Random(seed);
-            byte[] text = byJackson(STYLES.get(seed % STYLES.size()), random);
+            byte[] text = byJackson(STYLES.get(seed % STYLES.size()), random, new JsonBuffer());
             for (int left = random.nextInt(3); left > 0 && text.length > 0; left--) {
                 text = damaged(text, random);
             }
@@ -153,7 +156,7 @@ class JsonFuzzTest {
     void anObjectCanBeMadeInsideAnotherOrAfterOneThatFailed() {
         assertThatThrownBy(() -> Json.object(json -> json.writeName("a").writeNumber(Integer.parseInt("x"))))
                 .isInstanceOf(NumberFormatException.class);
-        byte[] outer = Json.object(json -> json.writeName("a").writeRawValue(new String(Json.object(_ -> {}), UTF_8)));
+        byte[] outer = Json.object(json -> json.writeName("a").writeRawValue(Json.object(_ -> {})));
         assertThat(new String(outer, UTF_8)).isEqualTo("{\"a\":{}}");
     }
 
@@ -226,42 +229,93 @@ class JsonFuzzTest {
         }
     }
 
-    private static byte[] byJackson(ObjectWriter style, Random random) {
+    /** Writes the same object to both. */
+    private static byte[] byJackson(ObjectWriter style, Random random, JsonBuffer ours) {
         var bytes = new ByteArrayOutputStream();
         try (JsonGenerator json = style.createGenerator(bytes)) {
-            fields(random, 0, json.writeStartObject());
+            new Writers(random, json, ours).object(0);
         }
         return bytes.toByteArray();
     }
 
-    private static void fields(Random random, int depth, JsonGenerator json) {
-        for (int left = random.nextInt(7 - 2 * depth); left > 0; left--) {
-            value(random, depth, json.writeName(text(random)));
-        }
-    }
-
-    private static void value(Random random, int depth, JsonGenerator json) {
-        switch (random.nextInt(depth < 3 ? 14 : 12)) {
-            case 0 -> json.writeNull();
-            case 1 -> json.writeBoolean(random.nextBoolean());
-            case 2 -> json.writeNumber(random.nextLong() >> random.nextInt(64));
-            case 3 -> json.writeNumber((long) Math.pow(10, random.nextInt(19)) - random.nextInt(2));
-            case 4 -> json.writeNumber(BigDecimal.valueOf(random.nextInt(2000), random.nextInt(-20, 4)));
-            case 5 -> json.writeNumber(new BigInteger(random.nextInt(60, 70), random));
-            case 6 -> json.writeNumber(random.nextInt(3) / (double) random.nextInt(4));
-            case 7 -> json.writeBinary(text(random).getBytes(UTF_8));
-            case 8 -> json.writePOJO(Map.of(text(random), List.of(1, text(random))));
-            case 9, 10, 11 -> json.writeString(text(random).repeat(random.nextInt(200) == 0 ? 100 : 1));
-            case 12 -> {
-                fields(random, depth + 1, json.writeStartObject());
-                json.writeEndObject();
+    private record Writers(Random random, JsonGenerator json, JsonBuffer ours) {
+        void object(int depth) {
+            json.writeStartObject();
+            ours.writeStartObject();
+            for (int left = random.nextInt(7 - 2 * depth); left > 0; left--) {
+                property(depth);
             }
-            default -> {
-                json.writeStartArray();
-                for (int left = random.nextInt(4); left > 0; left--) {
-                    value(random, depth + 1, json);
+            json.writeEndObject();
+            ours.writeEndObject();
+        }
+
+        void property(int depth) {
+            switch (random.nextInt(18)) {
+                case 0 -> both(random.nextBoolean(), json::writeBooleanProperty, ours::writeBooleanProperty);
+                case 1 ->
+                    both(
+                            BigDecimal.valueOf(random.nextInt(2000), random.nextInt(-20, 4)),
+                            json::writeNumberProperty,
+                            ours::writeNumberProperty);
+                case 2 ->
+                    both(
+                            new BigInteger(random.nextInt(60, 70), random),
+                            json::writeNumberProperty,
+                            ours::writeNumberProperty);
+                case 3 ->
+                    both(
+                            random.nextInt(3) / (double) random.nextInt(4),
+                            json::writeNumberProperty,
+                            ours::writeNumberProperty);
+                case 4 -> both(text(random).getBytes(UTF_8), json::writeBinaryProperty, ours::writeBinaryProperty);
+                case 5 -> both(text(random), json::writeStringProperty, ours::writeConstantProperty);
+                case 6 ->
+                    both(
+                            text(random),
+                            json::writeStringProperty,
+                            (name, text) -> ours.writeStringProperty(Text.of(name), Text.of(text)));
+                default -> {
+                    String name = text(random);
+                    json.writeName(name);
+                    ours.writeName(name);
+                    value(depth);
                 }
-                json.writeEndArray();
+            }
+        }
+
+        <T> void both(T value, BiConsumer<String, T> theirs, BiConsumer<String, T> own) {
+            String name = text(random);
+            theirs.accept(name, value);
+            own.accept(name, value);
+        }
+
+        static <T> void item(T value, Consumer<T> theirs, Consumer<T> own) {
+            theirs.accept(value);
+            own.accept(value);
+        }
+
+        void value(int depth) {
+            switch (random.nextInt(depth < 3 ? 10 : 7)) {
+                case 0 -> item((String) null, json::writeString, ours::writeString);
+                case 1 -> item(random.nextLong() >> random.nextInt(64), json::writeNumber, ours::writeNumber);
+                case 2 ->
+                    item(
+                            (long) Math.pow(10, random.nextInt(19)) - random.nextInt(2),
+                            json::writeNumber,
+                            ours::writeNumber);
+                case 3 -> item(Map.of(text(random), List.of(1, text(random))), json::writePOJO, ours::writePOJO);
+                case 4, 5, 6 ->
+                    item(text(random).repeat(random.nextInt(200) == 0 ? 100 : 1), json::writeString, ours::writeString);
+                case 7 -> object(depth + 1);
+                default -> {
+                    json.writeStartArray();
+                    ours.writeStartArray();
+                    for (int left = random.nextInt(4); left > 0; left--) {
+                        value(depth + 1);
+                    }
+                    json.writeEndArray();
+                    ours.writeEndArray();
+                }
             }
         }
     }

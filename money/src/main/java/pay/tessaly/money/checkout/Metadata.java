@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Text;
 
 /**
  * A client's own labels, in the order of their names. They are stored and shown, and never sent to the gateway. No rule
@@ -39,9 +40,13 @@ public final class Metadata implements Encodable {
     }
 
     public void forEach(BiConsumer<String, String> nameAndValue) {
+        forEachText((name, value) -> nameAndValue.accept(name.toString(), value.toString()));
+    }
+
+    public void forEachText(BiConsumer<Text, Text> nameAndValue) {
         Decoder in = new Decoder(bytes);
         for (int left = in.count(); left > 0; left--) {
-            nameAndValue.accept(in.text(), in.text());
+            nameAndValue.accept(in.slice(), in.slice());
         }
     }
 

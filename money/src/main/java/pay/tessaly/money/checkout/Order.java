@@ -482,7 +482,9 @@ public final class Order implements Encodable {
     /** Ids mostly differ at their ends. An id's length takes one byte. */
     private boolean isSeller(int leg, Text seller) {
         int last = (int) word(leg, SELLER_AT) + seller.length();
-        return last < to && bytes[last] == seller.bytes()[seller.from() + seller.length() - 1] && seller(leg).equals(seller);
+        return last < to
+                && bytes[last] == seller.bytes()[seller.from() + seller.length() - 1]
+                && seller(leg).equals(seller);
     }
 
     /** Equal but for the order of the legs. */

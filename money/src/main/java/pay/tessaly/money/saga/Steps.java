@@ -139,7 +139,8 @@ public final class Steps {
     }
 
     private void copy(int place, Encoder out) {
-        Text.at(place > 0 ? stored : requireNonNull(added).array(), place > 0 ? place : ~place).write(out);
+        Text.at(place > 0 ? stored : requireNonNull(added).array(), place > 0 ? place : ~place)
+                .write(out);
     }
 
     void write(int step, Encoder out) {
@@ -211,7 +212,7 @@ public final class Steps {
         for (int step = 0; step < words.length; step += 2) {
             int plain = step < end && isUntouched(step) && isBlank(step + 1) ? (int) words[step] : 0;
             if (plain == FIRST_SUCCEEDED && placeOfOperation(step) != 0) {
-copy(placeOfOperation(step), out);
+                copy(placeOfOperation(step), out);
             } else if (plain == FIRST_OPEN && usualSinceMs + extra(step, DELAY_MS) == sinceMs) {
                 out.number(NOT_PLAIN).number(JUST_OPENED);
             } else {
