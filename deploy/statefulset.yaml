@@ -1,4 +1,5 @@
-# Three nodes in the namespace tpay, from the image that Dockerfile builds.
+# Three nodes in the namespace tpay, from the image that Dockerfile builds. They are spread over the zones
+# that the machines name in their label topology.kubernetes.io/zone.
 #
 #   kubectl create namespace tpay
 #   ./tpay certs --dir certs 'nodes=*.nodes.tpay.svc,api.tpay.svc,localhost'
@@ -70,12 +71,19 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: tpay}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: tpay}
       containers:
         - name: node
           image: tessaly-pay:0.5.0
           args:
             - node
             - --name=$(POD)
+            - --zone=$(ZONE)
             - --data=/var/lib/tpay/data
             - --tls=/etc/tpay/tls
             - --http=0.0.0.0:7101
@@ -87,6 +95,10 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            # Kubernetes 1.35 copies this label from the machine to the pod. Without it, the node has no zone.
+            - name: ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
             # These two are for commands run with kubectl exec.
             - {name: TPAY_URL, value: "https://localhost:7101"}
             - {name: TPAY_CA, value: /etc/tpay/tls/ca.crt}
