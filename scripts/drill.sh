@@ -417,12 +417,12 @@ drill_tiering() {
   mkdir "$folder/archive"
   INIT_FLAGS="${INIT_FLAGS:-} --checkout-shards 3 --archive ${BUCKET:-$folder/archive}" found_cluster 3
   start_sale $((WARM_S + 1)) 0 1 2 3
-  old_orders place 0 14000 $((14000 * 3 / 2 / WARM_S))
+  old_orders place 0 14000 $((14000 * 3 / 2 / WARM_S)) 14000
   report || true
   show_tiers local 0 2000
   local whole_mb
   whole_mb=$(checkout_mb 1 history)
-  "$tpay" archive keep-local "$((whole_mb * 1000 / 33))KB" --url "$(url 1)" >/dev/null
+  "$tpay" archive keep-local "$((whole_mb * 1000 / 40))KB" --url "$(url 1)" >/dev/null
   sleep 20
   "$tpay" archive keep-local all --url "$(url 1)"
   show_tiers evicted 4000 10000
@@ -438,17 +438,18 @@ drill_tiering() {
 
 # show_tiers WHAT FIRST COUNT: times old orders and a rebuild, and says what the checkout shards take.
 show_tiers() {
+  echo "$1: n1's checkout shards take $(checkout_mb 1) MB: history $(checkout_mb 1 history), outlines $(checkout_mb 1 outlines), index $(checkout_mb 1 index)"
+  # So few that nearly each needs a page of its own.
+  echo "$1: $(old_orders read 2000 12000 30 300)"
+  echo "$1: $(old_orders refund "$2" "$3" 400 "$3")"
   stop_nodes KILL 3
   rm -r "$folder/n3"
   local began_s=$SECONDS
   start_node 3
   await "n3 is ready" is_ready 3
   await "n3 has every shard" is_current_everywhere n3
-  echo "$1: n3 is rebuilt in $((SECONDS - began_s)) s. Its checkout shards take $(checkout_mb 3) MB, and n1's $(checkout_mb 1):" \
-    "history $(checkout_mb 1 history), outlines $(checkout_mb 1 outlines), index $(checkout_mb 1 index)"
+  echo "$1: n3 is rebuilt in $((SECONDS - began_s)) s, with $(checkout_mb 3) MB of checkout shards"
   await "the leaders are back" is_settled 3
-  echo "$1: $(old_orders read 2000 2000 200)"
-  echo "$1: $(old_orders refund "$2" "$3" 500)"
 }
 
 old_orders() { taskset -c "$TOOL_CPUS" node "$scripts/old-orders.mjs" "$@" "$(urls 1 2 3)"; }

@@ -103,6 +103,15 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
         return new Start(bases, reach, shard -> reliedOn.getOrDefault(shard, 0L));
     }
 
+    /** A shard's later entries are in its new leader's log, so a reading from these bases would find out at its end that it lacks them. */
+    public void requireSameLeaders(Start start) {
+        cluster.newestBases(List.copyOf(start.bases.keySet())).forEach((shard, base) -> {
+            if (base.log().run() != requireNonNull(start.bases.get(shard)).log().run()) {
+                throw RestoreException.incomplete("a shard's leader changed during each reading; try again");
+            }
+        });
+    }
+
     /** As far as the cut's first entries. */
     public Start startOf(StoredCut cut) {
         Map<Integer, Base.Name> bases = new TreeMap<>();

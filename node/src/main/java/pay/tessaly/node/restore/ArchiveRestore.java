@@ -129,6 +129,7 @@ public final class ArchiveRestore {
                 CutOrder.of(placement)
                         .forEach(_ -> reaches.add(replay.present(start.bases().values())));
                 requireSameSplits(source);
+                replay.requireSameLeaders(start);
             }
             replay.load(start);
             if (!reaches.isEmpty()) {
