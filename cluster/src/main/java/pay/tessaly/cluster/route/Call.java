@@ -24,6 +24,7 @@ final class Call {
     int replicaId = Shard.NO_REPLICA_ID;
 
     String address = "";
+    long sentMs;
     long overdueAtMs;
 
     /** Calls with this id or a higher one left after its last copy. */
@@ -47,6 +48,10 @@ final class Call {
         this.holdMs = holdMs;
         this.deadlineMs = deadlineMs;
         this.reply = reply;
+    }
+
+    long startMs() {
+        return deadlineMs - holdMs - Router.DEADLINE_MS;
     }
 
     int shard() {

@@ -18,12 +18,26 @@ final class Circuit {
     /** After this long without a probe, what was learnt of the shard is out of date. */
     private static final long FORGET_MS = 5000;
 
+    /** The least that a shard's own replicas wait for their leader. */
+    private static final long LEAST_PATIENCE_MS = 275;
+
+    /** A slow answer is remembered for this long, and so is a closed connection. */
+    private static final long MEMORY_MS = 15_000;
+
+    /** A replica that seems to have gone is left out of the probes until the others have had the time to elect. */
+    private static final long SUSPECT_MS = 500;
+
     final int shard;
     private final Loop loop;
     private final View view;
     private long answers;
     private long newestWriteAnswered = -1;
     private long newestReadAnswered = -1;
+    private long slowestMs;
+    private long slowestUntilMs = Long.MIN_VALUE;
+    private long ignoresClosingsUntilMs = Long.MIN_VALUE;
+    private int suspect = Shard.NO_REPLICA_ID;
+    private long suspectUntilMs;
     private boolean open;
     private long failingSinceMs;
     private long nextProbeMs;
@@ -62,6 +76,11 @@ final class Circuit {
 
     void countAnswer(Call call, boolean carriedOut) {
         answers++;
+        long nowMs = loop.recentMs();
+        if (!call.isHeld() && (nowMs - call.startMs() >= slowestMs || nowMs >= slowestUntilMs)) {
+            slowestMs = nowMs - call.startMs();
+            slowestUntilMs = nowMs + MEMORY_MS;
+        }
         if (carriedOut && call.type == Message.Type.WRITE) {
             newestWriteAnswered = Math.max(newestWriteAnswered, call.id);
         } else if (carriedOut) {
@@ -74,7 +93,29 @@ final class Circuit {
         return (call.type == Message.Type.WRITE ? newestWriteAnswered : newestReadAnswered) >= call.firstLaterId;
     }
 
+    /**
+     * After how long a silence the leader has most likely gone. Where this node has a replica, that one tells. A first call may wait for
+     * a connection, and probes would only open more.
+     */
+    long patienceMs() {
+        return view.isWitnessed(shard) || answers == 0 ? Long.MAX_VALUE : Math.max(LEAST_PATIENCE_MS, 2 * slowestMs);
+    }
+
+    /** A proxy may close every connection again and again, so this is seldom believed. */
+    void onConnectionClosed(String address) {
+        int leader = view.target(shard);
+        if (!view.isWitnessed(shard)
+                && leader != Shard.NO_REPLICA_ID
+                && leader == view.replicaIdAt(shard, address)
+                && loop.nowMs() >= ignoresClosingsUntilMs) {
+            ignoresClosingsUntilMs = loop.nowMs() + MEMORY_MS;
+            openOnSilence(leader, 0);
+        }
+    }
+
     void openOnSilence(int silentReplicaId, long silentForMs) {
+        suspect = silentReplicaId;
+        suspectUntilMs = loop.nowMs() + SUSPECT_MS - silentForMs;
         open(loop.nowMs() - silentForMs, after(silentReplicaId));
         nextProbeMs = loop.nowMs();
     }
@@ -142,6 +183,10 @@ final class Circuit {
                 && leaderReplicaId != replicaId
                 && !view.isWitnessed(shard);
         replicaId = leaderReplicaId == Shard.NO_REPLICA_ID ? after(replicaId) : leaderReplicaId;
+        if (replicaId == suspect && loop.nowMs() < suspectUntilMs) {
+            replicaId = after(suspect);
+            follows = false;
+        }
         redirected = true;
         if (!follows) {
             unanswered = null;

@@ -179,7 +179,8 @@ public final class Router {
         call.sends++;
         call.undecided++;
         call.address = address;
-        call.overdueAtMs = loop.recentMs() + call.holdMs + OVERDUE_MS;
+        call.sentMs = loop.recentMs();
+        call.overdueAtMs = call.sentMs + call.holdMs + OVERDUE_MS;
         call.firstLaterId = nextId;
         call.answersSeen = call.circuit.answers();
         int caller = relayed ? reactor + RELAYED : reactor;
@@ -255,6 +256,11 @@ public final class Router {
                 }
             }
         }
+    }
+
+    /** Takes a hint that the peer has died. */
+    public void onConnectionClosed(String address) {
+        circuits.values().forEach(circuit -> circuit.onConnectionClosed(address));
     }
 
     /** A call that has nowhere else to go yet waits for the next sweep. */
@@ -355,6 +361,8 @@ public final class Router {
             } else {
                 circuit.openOnSilence(call.replicaId, OVERDUE_MS);
             }
+        } else if (!call.isHeld() && call.answersSeen == circuit.answers() && nowMs - call.sentMs >= circuit.patienceMs()) {
+            circuit.openOnSilence(call.replicaId, nowMs - call.sentMs);
         }
     }
 

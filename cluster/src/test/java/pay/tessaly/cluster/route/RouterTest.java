@@ -85,6 +85,16 @@ class RouterTest {
     }
 
     @Test
+    void aClosedConnectionSendsProbesToTheOthersWhileTheyElect() {
+        router.onConnectionClosed("a");
+        loop.pass(25);
+        answer(new Answer.NotLeader(0));
+        loop.pass(50);
+
+        assertThat(sent).extracting(Sent::address).containsExactly("a", "b", "b");
+    }
+
+    @Test
     void aShardWithoutALeaderGetsOneProbeAtATimeAndThenEveryCall() {
         for (int more = 0; more < 99; more++) {
             router.write(0, out -> out.number(1), answers::add);

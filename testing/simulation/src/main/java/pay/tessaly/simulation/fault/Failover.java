@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.fault;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.cluster.placement.Shard;
@@ -10,9 +11,9 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
-/** One node crashes, loses its power, is frozen or is cut off. Every shard must take writes again within two seconds, and its replicas must give the node up far sooner. */
+/** One node crashes, loses its power, is frozen or is cut off. Every shard must take writes again before a call to it is overdue, and its replicas must give the node up far sooner. */
 public final class Failover implements Scenario {
-    private static final long LIMIT_MS = 2000;
+    private static final long LIMIT_MS = 780;
     private static final long CRASH_NOTICED_MS = 100;
     private static final long SILENCE_NOTICED_MS = 500;
 
@@ -28,6 +29,10 @@ public final class Failover implements Scenario {
         this.world = world;
         time = world.time();
         victim = world.anyMachine();
+        // A reactor is patient with a shard that it has never heard from.
+        for (int atMs = 0; atMs < 400; atMs += 20) {
+            time.afterMs(atMs, () -> forEachWrite((machine, path) -> world.client().call(machine, "GET", path, "", _ -> {})));
+        }
         time.afterMs(time.between(500, 2000), this::strike);
     }
 
@@ -54,10 +59,14 @@ public final class Failover implements Scenario {
         time.trace(() -> "FAULT " + victim + " is gone");
         time.afterMs(noticedWithinMs, this::requireNoticed);
         long struckMs = time.nowMs();
+        forEachWrite((machine, path) -> write(machine, path, path.contains("payouts") ? Probe.PAYOUT : Probe.CHECKOUT, struckMs));
+    }
+
+    private void forEachWrite(BiConsumer<Machine, String> action) {
         for (Machine machine : world.machines()) {
             for (int number = 0; number < 4 && machine != victim; number++) {
-                write(machine, "/v1/checkouts/" + machine + number, Probe.CHECKOUT, struckMs);
-                write(machine, "/v1/sellers/probe" + number + "/payouts/" + machine, Probe.PAYOUT, struckMs);
+                action.accept(machine, "/v1/checkouts/" + machine + number);
+                action.accept(machine, "/v1/sellers/probe" + number + "/payouts/" + machine);
             }
         }
     }
