@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>pay.tessaly</groupId>
       <artifactId>tessaly-gateway-simulator</artifactId>
     </dependency>
     <dependency>

@@ -31,6 +31,11 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-client</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -172,7 +172,7 @@ public final class Connection implements AutoCloseable {
         boolean mayBeSaved = false;
         int unreachableInARow = 0;
         for (int failures = 1; ; failures++) {
-            String node = nodes.next();
+            String node = nodes.next(target);
             Duration retryAfter = Duration.ZERO;
             IOException cause = null;
             String why;
@@ -184,6 +184,9 @@ public final class Connection implements AutoCloseable {
                         json,
                         min(retries.attemptTimeout().plus(hold), until(endNanos)));
                 if (reply.isSuccess()) {
+                    if (nodes.served(node, target)) {
+                        askWhatItOwns(node);
+                    }
                     return reply;
                 }
                 why = reply.detail();
@@ -220,11 +223,22 @@ public final class Connection implements AutoCloseable {
         }
     }
 
+    /** No call waits for it, and any failure, such as an older node's 404, only leaves the owners as they were. */
+    private void askWhatItOwns(String node) throws UnknownHostException {
+        HttpRequest question =
+                authorized(node + Owners.PATH).timeout(retries.attemptTimeout()).build();
+        http.sendAsync(question, BodyHandlers.ofString())
+                .thenAccept(answer -> nodes.learn(node, Tessaly.JSON.readTree(answer.body())));
+    }
+
+    private HttpRequest.Builder authorized(String url) throws UnknownHostException {
+        return HttpRequest.newBuilder(NodeUrls.toCall(url)).header("Authorization", "Bearer " + key);
+    }
+
     /** The request's own timeout ends with the headers, so a body that stalls needs this one. */
     private Reply attempt(String id, String method, String url, String json, Duration timeout)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(NodeUrls.toCall(url))
-                .header("Authorization", "Bearer " + key)
+        HttpRequest.Builder request = authorized(url)
                 .header("Tpay-Request-Id", id)
                 .header("Content-Type", "application/json")
                 .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));

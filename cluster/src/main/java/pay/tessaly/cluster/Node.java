@@ -260,9 +260,12 @@ public final class Node {
 
     /** Takes a hint that the peer has died, on any thread. */
     public void onConnectionClosed(String address) {
-        reactors.forEach(reactor ->
-                reactor.loop().execute(() -> {replicas.get(reactor.index()).onConnectionClosed(address);
-if (view.hasPlacement()) {reactor.router().onConnectionClosed(address);}}));
+        reactors.forEach(reactor -> reactor.loop().execute(() -> {
+            replicas.get(reactor.index()).onConnectionClosed(address);
+            if (view.hasPlacement()) {
+                reactor.router().onConnectionClosed(address);
+            }
+        }));
     }
 
     private void sort(String from, byte[] packet) {

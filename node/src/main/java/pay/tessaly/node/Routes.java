@@ -29,6 +29,7 @@ import pay.tessaly.api.operations.IntakeRoutes;
 import pay.tessaly.api.operations.NodeRoutes;
 import pay.tessaly.api.payments.CallbackRoute;
 import pay.tessaly.api.payments.FullRefundCall;
+import pay.tessaly.api.payments.LedCheckoutsRoute;
 import pay.tessaly.api.payments.LegRoutes;
 import pay.tessaly.api.payments.PaymentRoutes;
 import pay.tessaly.api.payments.ResentPayments;
@@ -56,6 +57,7 @@ final class Routes {
         routes.addAll(SearchRoutes.ALL);
         routes.addAll(KeyRoutes.ALL);
         routes.add(AuditFeed.ROUTE);
+        routes.add(LedCheckoutsRoute.ROUTE);
         routes.addAll(new GatewayRoutes(gateways.links(), gateways::on).routes());
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);

@@ -59,8 +59,27 @@ calls:
     summary: A seller's payouts, newest first
     query: [after, limit]
     answers: {200: PayoutPage}
+  GET /v1/node/checkouts:
+    operationId: getLedCheckouts
+    summary: The checkouts whose shards this node leads
+    description: A hint for clients that know every node. Any node answers any call, and forwards those that aren't its own.
+    answers: {200: LedCheckouts}
 
 schemas:
+  LedCheckouts:
+    type: object
+    required: [ranges, slices]
+    properties:
+      ranges: {type: integer, description: How many equal ranges an id's first hash is divided into.}
+      slices: {type: array, items: {$ref: CheckoutSlice}}
+  CheckoutSlice:
+    type: object
+    description: The ids of one range whose second hash has `bits` as its lowest `depth` bits.
+    required: [range, depth, bits]
+    properties:
+      range: {type: integer}
+      depth: {type: integer}
+      bits: {type: integer}
   Capture:
     type: string
     enum: [automatic, manual]

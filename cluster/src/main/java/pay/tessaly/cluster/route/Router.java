@@ -361,7 +361,9 @@ public final class Router {
             } else {
                 circuit.openOnSilence(call.replicaId, OVERDUE_MS);
             }
-        } else if (!call.isHeld() && call.answersSeen == circuit.answers() && nowMs - call.sentMs >= circuit.patienceMs()) {
+        } else if (!call.isHeld()
+                && call.answersSeen == circuit.answers()
+                && nowMs - call.sentMs >= circuit.patienceMs()) {
             circuit.openOnSilence(call.replicaId, nowMs - call.sentMs);
         }
     }

@@ -11,6 +11,8 @@ import pay.tessaly.load.history.Promise;
 
 /** How one worker's clients behave: which node they ask, and when they try again. It runs on the worker's event loop. */
 final class Client {
+    static final int ANY_NODE = Nodes.NONE;
+
     private static final int MIN_RETRY_MS = 1000;
     private static final int MAX_RETRY_MS = 3000;
     private static final int MAX_QUOTED_BYTES = 300;
@@ -76,8 +78,8 @@ final class Client {
         return givenUp;
     }
 
-    int anyNode() {
-        return stage.nodes().pick(random, Nodes.NONE);
+    private int nodeFor(String target) {
+        return stage.nodes().pickFor(target, random, Nodes.NONE);
     }
 
     void later(long delayMs, Runnable action) {
@@ -88,7 +90,7 @@ final class Client {
     void get(int node, String target, long timeoutMs, Consumer<Response> then) {
         unfinished++;
         connections.get(
-                node,
+                node == ANY_NODE ? nodeFor(target) : node,
                 target,
                 timeoutMs,
                 response -> finish(() -> {
@@ -101,7 +103,7 @@ final class Client {
     void send(String method, String target, byte[] body, Consumer<Response> then) {
         unfinished++;
         connections.write(
-                anyNode(),
+                nodeFor(target),
                 method,
                 target,
                 body,
@@ -117,8 +119,8 @@ final class Client {
     }
 
     private void attempt(Write write, int avoided, boolean mayRetryRefusal) {
-        int node = stage.nodes().pick(random, avoided);
         String target = write.target();
+        int node = stage.nodes().pickFor(target, random, avoided);
         write.sending();
         long sentUs = stage.nowUs();
         unfinished++;

@@ -100,7 +100,7 @@ final class Merchants {
     private void readBalance(String account, String currency, long scheduledUs, LongConsumer then) {
         String target = Accounts.path(account, currency);
         long sentUs = stage.nowUs();
-        client.get(client.anyNode(), target, Connections.SILENCE_MS, response -> {
+        client.get(Client.ANY_NODE, target, Connections.SILENCE_MS, response -> {
             long answeredUs = response.status() == 200 ? stage.nowUs() : NEVER;
             meters.forEach(meter -> meter.read(scheduledUs, answeredUs));
             if (response.status() != 200) {

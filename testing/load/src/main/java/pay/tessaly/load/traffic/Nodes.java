@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
+import pay.tessaly.client.Owners;
 import pay.tessaly.http.Headers;
 
 /** The cluster as a load balancer sees it: a node that fails a probe or leaves a request unanswered is skipped for a second. */
@@ -14,6 +15,7 @@ public final class Nodes {
     private static final long SKIP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_DRAWS = 32;
 
+    final Owners owners = new Owners();
     private final List<URI> urls;
     private final Headers headers;
     private final Headers shopHeaders;
@@ -62,6 +64,12 @@ public final class Nodes {
 
     boolean isSkipped(int node) {
         return System.nanoTime() - skipUntilNanos.get(node) < 0;
+    }
+
+    /** The call's owner, if the nodes have been asked for theirs and it isn't to be passed over. */
+    int pickFor(String target, RandomGenerator random, int avoided) {
+        int owner = owners.of(target);
+        return owner == Owners.UNKNOWN || owner == avoided || isSkipped(owner) ? pick(random, avoided) : owner;
     }
 
     /** Any node but {@code avoided}, and one that isn't skipped if there is one. */

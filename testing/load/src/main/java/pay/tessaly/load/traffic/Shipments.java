@@ -80,7 +80,7 @@ final class Shipments {
                     witness.follow(checkout, () -> {});
                 }
             } else if (ships && response.status() == 409) {
-                witness.read(checkout, client.anyNode(), 0, this::expectUndone);
+                witness.read(checkout, Client.ANY_NODE, 0, this::expectUndone);
             } else {
                 client.expectNoOther("POST " + target(), response);
             }

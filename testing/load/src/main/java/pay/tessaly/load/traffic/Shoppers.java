@@ -151,7 +151,7 @@ final class Shoppers {
                 witness.read(checkout, node, 0, _ -> {});
             }
         }
-        witness.read(checkout, client.anyNode(), 0, answered -> {
+        witness.read(checkout, Client.ANY_NODE, 0, answered -> {
             long answeredUs = answered ? stage.nowUs() : NEVER;
             meters.forEach(meter -> meter.read(scheduledUs, answeredUs));
         });

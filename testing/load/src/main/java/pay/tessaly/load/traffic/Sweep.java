@@ -43,7 +43,7 @@ final class Sweep {
     }
 
     private void read(int number) {
-        witness.read(number, client.anyNode(), 0, answered -> {
+        witness.read(number, Client.ANY_NODE, 0, answered -> {
             if (answered) {
                 lastAnswerUs = stage.nowUs();
                 stage.progress().countReadBack();

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import pay.tessaly.client.Owners;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Promise;
 import pay.tessaly.load.history.RunClock;
@@ -38,6 +39,9 @@ final class Watcher {
     void start() {
         loop.scheduleWithFixedDelay(this::probe, 0, PROBE_ROUND_MS, TimeUnit.MILLISECONDS);
         loop.scheduleWithFixedDelay(this::sampleUnknownOutcomes, 0, 1, TimeUnit.SECONDS);
+        if (stage.workload().client().realism().toOwners()) {
+            loop.scheduleWithFixedDelay(this::askForOwners, 0, 1, TimeUnit.SECONDS);
+        }
         long periodMs = TRIAL_BALANCE_MS * stage.plan().part().count();
         loop.scheduleWithFixedDelay(this::checkTrialBalance, periodMs, periodMs, TimeUnit.MILLISECONDS);
     }
@@ -81,6 +85,20 @@ final class Watcher {
                     unknownPeak = Math.max(unknownPeak, 0);
                 });
             });
+        }
+    }
+
+    private void askForOwners() {
+        for (int index = 0; index < stage.nodes().count(); index++) {
+            int node = index;
+            connections.get(
+                    node,
+                    Owners.PATH,
+                    PROBE_TIMEOUT_MS,
+                    response -> ifAnswered(
+                            Owners.PATH,
+                            response,
+                            body -> stage.nodes().owners.learn(node, Json.MAPPER.readTree(body))));
         }
     }
 

@@ -109,7 +109,7 @@ final class Witness {
     void followSubmitted(int number) {
         boolean inDoubt = sightings.status(number) == Status.UNSEEN && sightings.firstUnrefusedUs(number) != NEVER;
         if (inDoubt && stage.nowUs() < stage.workload().durationUs()) {
-            read(number, client.anyNode(), 0, _ -> client.later(REREAD_IN_DOUBT_MS, () -> followSubmitted(number)));
+            read(number, Client.ANY_NODE, 0, _ -> client.later(REREAD_IN_DOUBT_MS, () -> followSubmitted(number)));
         } else {
             follow(number, () -> {});
         }
@@ -122,7 +122,7 @@ final class Witness {
             return;
         }
         long sentUs = stage.nowUs();
-        read(number, client.anyNode(), WAIT_S, _ -> {
+        read(number, Client.ANY_NODE, WAIT_S, _ -> {
             boolean cutShort = isAwaited(number) && stage.nowUs() - sentUs < REREAD_MS * 1000;
             if (cutShort) {
                 client.later(REREAD_MS, () -> follow(number, then));

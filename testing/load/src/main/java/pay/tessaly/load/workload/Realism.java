@@ -7,6 +7,7 @@ package pay.tessaly.load.workload;
  * @param deferred the share of legs whose funds are pending until {@code deferredForS} after their checkout's arrival
  * @param storedKey whether checkouts and refunds are sent with a key that the cluster has made
  * @param huffman whether requests' headers are Huffman-coded, as most clients' are
+ * @param toOwners whether calls about a checkout go to the node that leads its shard, as the Java client's do
  */
 public record Realism(
         boolean uuids,
@@ -15,7 +16,8 @@ public record Realism(
         double deferredForS,
         boolean storedKey,
         boolean tls,
-        boolean huffman) {
+        boolean huffman,
+        boolean toOwners) {
     private static final int MAX_METADATA_FIELDS = 10;
     private static final int MAX_DEFERRED_S = 600;
 
@@ -27,6 +29,7 @@ public record Realism(
                 fields.optional("deferred_for_s", 0, MAX_DEFERRED_S).orElse(0),
                 fields.flag("stored_key"),
                 fields.flag("tls"),
-                fields.flag("huffman"));
+                fields.flag("huffman"),
+                fields.flag("to_owners"));
     }
 }

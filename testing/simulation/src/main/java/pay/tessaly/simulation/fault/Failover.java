@@ -1,8 +1,8 @@
 package pay.tessaly.simulation.fault;
 
-import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
@@ -31,7 +31,9 @@ public final class Failover implements Scenario {
         victim = world.anyMachine();
         // A reactor is patient with a shard that it has never heard from.
         for (int atMs = 0; atMs < 400; atMs += 20) {
-            time.afterMs(atMs, () -> forEachWrite((machine, path) -> world.client().call(machine, "GET", path, "", _ -> {})));
+            time.afterMs(
+                    atMs,
+                    () -> forEachWrite((machine, path) -> world.client().call(machine, "GET", path, "", _ -> {})));
         }
         time.afterMs(time.between(500, 2000), this::strike);
     }
@@ -59,7 +61,8 @@ public final class Failover implements Scenario {
         time.trace(() -> "FAULT " + victim + " is gone");
         time.afterMs(noticedWithinMs, this::requireNoticed);
         long struckMs = time.nowMs();
-        forEachWrite((machine, path) -> write(machine, path, path.contains("payouts") ? Probe.PAYOUT : Probe.CHECKOUT, struckMs));
+        forEachWrite((machine, path) ->
+                write(machine, path, path.contains("payouts") ? Probe.PAYOUT : Probe.CHECKOUT, struckMs));
     }
 
     private void forEachWrite(BiConsumer<Machine, String> action) {
