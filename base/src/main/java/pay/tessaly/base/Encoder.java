@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
 /** Builds the binary form of a command, message or stored record. {@link Decoder} reads it back. */
 public final class Encoder {
     private static final int MAX_NUMBER_BYTES = 10;
+    private static final int SPARE_SHARE = 64;
 
     private byte[] buffer;
     private int size;
@@ -170,7 +171,12 @@ public final class Encoder {
 
     private void reserve(int bytes) {
         if (buffer.length - size < bytes) {
-            buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size, bytes)));
+            grow(bytes);
         }
+    }
+
+    /** With a little to spare, or the few bytes that follow a long value would double it. */
+    private void grow(int bytes) {
+        buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, Math.addExact(size + bytes / SPARE_SHARE, bytes)));
     }
 }

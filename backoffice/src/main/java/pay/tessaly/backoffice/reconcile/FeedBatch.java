@@ -1,5 +1,8 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -15,7 +18,7 @@ record FeedBatch(String feed, long lastSeq, Map<Integer, byte[]> byShard, long e
         private static final int FULL_BYTES = 512 << 10;
 
         private final IntPredicate wanted;
-        private final Map<Integer, Encoder> rows = new TreeMap<>();
+        private final Map<Integer, List<byte[]>> rows = new TreeMap<>();
         private int bytes;
 
         Builder(IntPredicate wanted) {
@@ -25,10 +28,17 @@ record FeedBatch(String feed, long lastSeq, Map<Integer, byte[]> byShard, long e
         void add(Map<Integer, byte[]> stretch) {
             stretch.forEach((shard, own) -> {
                 if (wanted.test(shard)) {
-                    rows.computeIfAbsent(shard, _ -> new Encoder(own.length)).raw(own, 0, own.length);
+                    rows.computeIfAbsent(shard, _ -> new ArrayList<>()).add(own);
                     bytes += own.length;
                 }
             });
+        }
+
+        private static byte[] join(List<byte[]> stretches) {
+            ByteBuffer all = ByteBuffer.allocate(
+                    stretches.stream().mapToInt(each -> each.length).sum());
+            stretches.forEach(all::put);
+            return all.array();
         }
 
         boolean hasRoom() {
@@ -37,8 +47,7 @@ record FeedBatch(String feed, long lastSeq, Map<Integer, byte[]> byShard, long e
 
         FeedBatch build(String feed, long lastSeq, long endAgeMs, String problem) {
             Map<Integer, byte[]> byShard = new TreeMap<>();
-            rows.forEach(
-                    (shard, own) -> byShard.put(shard, own.size() == own.array().length ? own.array() : own.toBytes()));
+            rows.forEach((shard, own) -> byShard.put(shard, own.size() == 1 ? own.getFirst() : join(own)));
             return new FeedBatch(feed, lastSeq, byShard, endAgeMs, problem);
         }
     }

@@ -189,12 +189,6 @@ final class Matching {
         changed = true;
     }
 
-    private void count(Movement movement) {
-        matched++;
-        matchedSums.add(movement.currency(), movement.net());
-        changed = true;
-    }
-
     /** Does a millisecond or two of work. Returns whether more is ready. */
     boolean work(long nowMs) {
         boolean moreRecords = records.scan(this::onRecord);
@@ -232,7 +226,8 @@ final class Matching {
     private boolean onRecord(Booked booked, long key) {
         boolean hasRow = ticker.seqOf(booked.subject(), key) != RowTicker.NOT_TICKED || rows.match(key);
         if (hasRow) {
-            count(booked.movement());
+            matched++;
+            matchedSums.add(booked.currency(), booked.type().net(booked.amount()));
         }
         changed = true;
         return hasRow;
