@@ -36,9 +36,17 @@ The floor was 250 ms at first. That is also the library's longest pause between 
 | Every connection reset every second | 2 to 6 | 40 if every closing counts |
 
 **Planted bugs.** Those of `early-elections.sh` were each found within 152 seeds. Two older ones lost their effect, since a vote now tells of the lease that they broke: `stand-within-lease` and `no-wait-after-start` run at the level of 0.4, where the scripts still demand that no leader is elected within another's lease.
-Three rules have no planted bug that is found. With three replicas, the wait before a hand-over is covered by the votes, and 160 seeds missed its removal. Nothing yet stages a split within the lease, or a request that uses the last 700 ms of a proof.
+Three rules needed scripts of their own, and have their bugs in `old-leases.sh`.
 
-**What is left.** A node that has no replica of a shard still waits 800 ms for its silent leader, so in larger clusters 41 of 200 seeds of `failover` had a write of 750 to 1,000 ms.
+| Rule | The script | Found at seed |
+| --- | --- | --- |
+| No hand-over within the old lease | With three replicas the votes cover it, and 160 seeds missed its removal. With five, the heir is elected by two that never counted that lease | 12 |
+| No split within it | The parent's leader is deposed just as its child has caught up | 1 |
+| Proofs count from its end | An operator fails a payout of which the successor has sent no copy. A first version demanded only the gateway's 32 s, and missed the bug, since the code adds 2 s for a request to leave | 1 |
+
+**Nodes without a replica.** They still waited 800 ms for a silent leader, so 11 of 60 seeds of `failover` had a write of 750 to 1,000 ms. Such a node now probes the other replicas when the leader's connection closes,
+or after twice its slowest recent answer, and 275 ms at least. While they elect, it doesn't follow their word back to the suspect, which would cost a probe's 250 ms. None of 120 seeds then had a write over 500 ms, and the suite's limit went from 2,000 to 780.
+A reactor's very first call to a shard still waits 800 ms. It may be waiting for a connection, and in a large cold cluster probes would open two more. So the suite now reads each path before its fault.
 
 ## On real processes
 
@@ -66,7 +74,14 @@ So the aims were met in the one quiet run, and missed in the other two. The rest
 | Refused | 0.03% | None; 0.04% | None |
 | Seconds that the nodes' CPUs waited for the host | 23 | 54; 75 | |
 
-Neither miss was traced. A starved host lengthens the silence by design, and a restarted node still leads and serves while its code is cold.
+Much of that was cold code, since no node had ever run an election or a take-over. These freezes ran in turn on a machine of their own, without and with [the rehearsal](rehearsal.md), which has both.
+
+| A freeze | 8c1a988c | e27055e0 | Aim |
+| --- | --- | --- | --- |
+| Slowest write | 632; 539; 456 | 406; 355; 387 | 450 |
+| Added p99 of checkouts submitted 1 to 10 s later | 272; 142; 58 | 323; 45; 55 | |
+| Added p99 after the thaw | 274; 145; 69 | 313; 48; 56 | |
+| Seconds that the CPUs waited for the host | 295; 104; 0.5 | 182; 3.6; 0.6 | |
 
 **Each change by itself.** With early elections alone, one run on the shared machine had a slowest write of 232 ms, 1,928 at p99 with the inherited checkouts, and 112 in the rejoin. So the election gives the short wait.
 These runs can't tell what [taking calls over](inherited-calls.md) saves in time, beyond perhaps 100 to 200 ms for inherited checkouts. The builds also differ from 0.4.0 in their CPU for each checkout.

@@ -19,6 +19,6 @@ That one run is too near the limit to show anything, and no compiler makes a nod
 Slowing all nodes at once does show it. Three nodes began a sale of 100 a second at a stretch of 20, which fell to 1 over 100 s. They accepted 57 checkouts, and 150 of those 171 captures came over 60 s later. At a stretch of 4 all 3,000 were on time.
 That is the load of [a crowded restart](crowded-restart-misses-the-minute.md), whose attempts apply here, and whose one kept change should help. Refusing more can't end it, since 98% were refused. Whether the real run had this cause is unknown.
 
-**What to do.** Let a large new cluster warm up at a low rate before a sale. We haven't measured how much that helps.
+**What to do.** Give a new cluster a minute before a sale, so that its nodes finish [their rehearsals](../rehearsal.md). That has been measured only on three nodes.
 
 **Test.** `StarvedNodesTest.coldNodesKeepTheMinute` is expected to fail. `coolNodesKeepTheMinute` is its control.

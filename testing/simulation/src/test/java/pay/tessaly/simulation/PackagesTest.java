@@ -3,7 +3,6 @@ package pay.tessaly.simulation;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import org.junit.jupiter.api.Test;
 
 class PackagesTest {
@@ -13,7 +12,7 @@ class PackagesTest {
                 .should()
                 .beFreeOfCycles()
                 .check(new ClassFileImporter()
-                        .withImportOption(new ImportOption.DoNotIncludeTests())
+                        .withImportOption(location -> !location.contains("/test-classes/"))
                         .importPackages("pay.tessaly.simulation"));
     }
 }

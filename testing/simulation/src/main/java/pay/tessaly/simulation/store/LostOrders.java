@@ -1,4 +1,4 @@
-package pay.tessaly.simulation.restore;
+package pay.tessaly.simulation.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,7 +9,7 @@ import java.util.Set;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
