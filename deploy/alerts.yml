@@ -218,6 +218,15 @@ groups:
           summary: 'A restore would lose the last {{ $value | humanizeDuration }}, or more'
           runbook: docs/runbook.md#archivetrailsfar
 
+      - alert: HistoryUnreadable
+        expr: 'increase(tpay_history_fetches_total{result="failed"}[5m]) > 0'
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: '{{ $labels.instance }} fails to read old history from the archive'
+          runbook: docs/runbook.md#historyunreadable
+
       - alert: ArchiveNotOn
         expr: 'min(tpay_archive_on) == 0'
         for: 1h

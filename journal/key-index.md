@@ -32,7 +32,7 @@ The tuned RocksDB had whole filters of 16 bits a key outside its cache, a hash i
 ## The design
 
 - **A hash only says where to look.** The record's own key decides. So merges keep every entry, since they can't tell a key's older entry from another key's without reading the history.
-- **A new id reads no record.** At 64 bits, a shard with a billion keys and 10,000 new ones a second would read one in vain every three weeks. That is harmless on a local disk, but not once old history lies in an object store.
+- **A new id reads no record.** At 64 bits, a shard with a billion keys and 10,000 new ones a second would read one in vain every three weeks. That would have mattered if [evicted history](tiering.md) had taken its keys along.
   A position needs only 48 bits, so an entry has 16 more of hash for free.
 - **Each line of the filter has its own checksum,** which every look-up checks. A flipped bit there would make an old id look new, and charge it again. The line also says on which page its entries start, so no table of pages is kept in memory.
 - **The names of the files are the manifest.** A run gets its name once it is synced. A missing one leaves a gap, and all after the gap is read from the history again.

@@ -14,4 +14,6 @@ A sliding window left 2 of 100, in which a new leader or a split spoiled reading
 **Fix.** Only the passes' *ends* must come in order, and not their reading. So a drill first settles everything by a few listings: the bases, each pass's end, and that no split came between. Nothing that the cluster does after that lengthens or spoils the reading.
 Each call repeats by itself, and logs and history are read through sliding windows.
 
+**It came back** in 1 of 1,000 seeds of `take-over`. A leader that changed *while* those listings were made still spoiled the reading, which showed only at its end, 9 to 33 s later, four times in a row. The drill now lists the bases once more, and starts again at once.
+
 **Test.** `SlowDrillTest`. Every `take-over` suite also fails a restore that takes two minutes.

@@ -135,6 +135,8 @@ public final class EvictionStories implements Scenario {
 
     private void filesAreDamaged() {
         evict();
+        // A lost outline is no damage until its space is freed.
+        orders.rest();
         String folder = "shards/" + checkoutShard().id();
         withoutFetching(() -> {
             for (Machine machine : world.machines()) {

@@ -1,0 +1,54 @@
+# Old checkouts leave the disks, and their keys stay
+
+## The problem
+
+History never left the local disks, although [the archive](archive-gate.md) already had a copy. Every move and rebuild copied all of it, and every index was built from all of it.
+About fifty places on a checkout shard read the history synchronously, most of them inside `apply`, on every replica. None of them may wait for a store.
+
+## What leaves
+
+| Option | Verdict |
+| --- | --- |
+| Whole segments, with their keys in further objects | Not built. Every reader can then fail, also those of breaks, late facts and deadlines, and building an index needs the store. A search would make two fetches for each 16 MB of history |
+| Whole segments, and a move copies the index's runs | Not built. Runs merge during a copy, a restore changes their seed, and the readers are the same |
+| **Only the values of a few kinds of record. An outline keeps each record's length, kind and key, and the other records whole** | Built |
+
+A record's value is fetched only when it is asked for. So checks that a key exists, or is of some kind, or is the latest, needed no change, and even a new id whose hash collides reads nothing from the store.
+
+The price is the saving. The aim was a fifth of the disk with 90% evicted. [The runs](../docs/planning-storage.md#what-it-saves-and-costs) gave 2.9 and 2.5 times less with 82% and 79% evicted, which works out at about 3.5 and 3 times at 90%.
+Outlines took 13 to 14% of the evicted history, and the index 7 to 12%. An outline holds the search index, the refunds and random ids; how it divides among them wasn't measured.
+
+Ledger shards evict nothing. A statement walks a seller's entries backwards, one read each, `verify` reads each replica's own copy, and accounts live in that history. Each would need a design of its own.
+
+## Keeping `apply` away from the store
+
+| Option | Verdict |
+| --- | --- |
+| Each replica fetches before it applies | Not built. New ids behind that command wait for the store |
+| A horizon in the log, and a command that brings records back before they are used | Not built. It adds state to every image, and a checkpoint can fall between the two commands |
+| **The leader encloses every finished checkout that a command may read, evicted or not** | Built. No replica needs to know what another has evicted. A refund or a repeat takes one record more in the log, and a new id nothing |
+
+If a command does read a value that is gone, its replica takes that for damage. A peer sends the records, from the store if need be, and the log is replayed. So a missed case costs time and never an answer. Every simulation suite fails on it, and `UnenclosedCommandTest` covers the way out.
+
+**A wrong guess: that an open refund's checkout always has a newer, local record.** It doesn't if the refund began before the checkout ended. One of the first 12 seeds of `tiered-reconcile` found that, and such checkouts now stay.
+A child that is still copying doesn't know its parent's open refunds, so it can still take the repair for one.
+
+## Requests that wait
+
+A query or a screen that meets an evicted value is run again when that arrives. A leader's other work catches it, and tries at its next tick. The `tiered-` suites run ten other suites with nothing kept local, to find the places that don't.
+
+**Another wrong guess: that a request may wait 1.5 s.** After 0.8 s the router takes the shard for silent, and holds back all calls to it, new checkouts too. The story of a dead store showed it as a 504 where a 503 was due. A request now waits 0.5 s, and its fetch goes on.
+
+Ranged reads have threads and connections of their own, so that they can't hold up the log's uploads. An object's table of blocks is at its start, which makes a fetch two calls. Keeping those offsets in the outline would save one, but they change when an archive moves.
+
+## Why it is off by default
+
+It makes the store the only copy, and `up` keeps its archive in a folder that people delete. The window is in bytes, since disks are, and since positions need no clock.
+
+Each replica reads a segment back before it evicts it. That fetches the history once for each replica, but it needs no word from the leader, covers a trailing archive, a replaced one and a predecessor's alike, and tries the very path that later reads take.
+
+## Limits
+
+- A split and a restore read all evicted history. A child that shared its parent's segments would avoid the first, and outlines in the store the second.
+- What stays in an outline is decided once. Holds that were open then stay for good.
+- Nothing checks the store's old segments afterwards, but a drill into a new folder.
