@@ -26,6 +26,9 @@ public final class Keyring {
 
     private @Nullable ApiKey lastKey;
 
+    /** HTTP/2 gives the very same string again for a header that its connection has indexed. That tells nothing of its text. */
+    private @Nullable String lastText;
+
     public Keyring(View view, String adminKey) {
         this.view = view;
         rootHash = hash(adminKey);
@@ -33,6 +36,7 @@ public final class Keyring {
     }
 
     /** The key in an Authorization header, or null if it is unknown or revoked. */
+    @SuppressWarnings("ReferenceEquality")
     public @Nullable ApiKey find(@Nullable String header) {
         if (header == null) {
             return null;
@@ -41,15 +45,16 @@ public final class Keyring {
         if (newest != null && newest != loadedFrom) {
             load(newest);
         }
-        byte[] presented = header.getBytes(UTF_8);
-        if (lastKey != null && MessageDigest.isEqual(presented, lastHeader)) {
+        if (lastKey != null && (header == lastText || MessageDigest.isEqual(header.getBytes(UTF_8), lastHeader))) {
+            lastText = header;
             return lastKey;
         }
         ApiKey key = header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
                 ? byHash.get(hash(header.substring(SCHEME.length())))
                 : null;
         if (key != null) {
-            lastHeader = presented;
+            lastHeader = header.getBytes(UTF_8);
+lastText = header;
             lastKey = key;
         }
         return key;

@@ -34,7 +34,7 @@ final class RequestLog {
     void answered(Exchange exchange, @Nullable Counted route, int status, long durationMs) {
         Meters.RouteMeter meter = route == null ? unrouted : route.meter;
         meter.answered(status);
-        if (!exchange.request().target().contains("wait=")) {
+        if (!exchange.target().asksToWait()) {
             meter.took(durationMs);
         }
         if (route != null && isAdminChange(exchange, route.route.access(), status)) {

@@ -10,6 +10,10 @@ final class RouteTree<R> {
     private final String segment;
     private final List<R> ending = new ArrayList<>();
     private final List<RouteTree<R>> spelled = new ArrayList<>();
+
+    /** The {@link Target#initials} of those, so that a search reads no other branch. */
+    private int[] initials = {};
+
     private @Nullable RouteTree<R> any;
 
     RouteTree() {
@@ -39,6 +43,7 @@ final class RouteTree<R> {
             }
         }
         spelled.add(new RouteTree<>(next));
+        initials = spelled.stream().mapToInt(each -> Target.initials(each.segment, 0, each.segment.length())).toArray();
         return spelled.getLast();
     }
 
@@ -64,9 +69,11 @@ final class RouteTree<R> {
             return null;
         }
         R found = null;
-        for (int i = 0; i < spelled.size() && found == null; i++) {
-            RouteTree<R> branch = spelled.get(i);
-            found = target.segmentIs(depth, branch.segment) ? branch.find(target, depth + 1, isWanted) : null;
+        int wanted = target.initials(depth);
+        for (int i = 0; i < initials.length && found == null; i++) {
+            if (initials[i] == wanted && target.segmentIs(depth, spelled.get(i).segment)) {
+                found = spelled.get(i).find(target, depth + 1, isWanted);
+            }
         }
         return found != null || any == null ? found : any.find(target, depth + 1, isWanted);
     }

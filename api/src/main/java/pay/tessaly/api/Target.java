@@ -41,6 +41,20 @@ public final class Target {
         return ends.length;
     }
 
+    int initials(int number) {
+        return initials(raw, start(number), ends[number]);
+    }
+
+    /** A segment's length and first character, as one number. */
+    static int initials(String text, int from, int to) {
+        return from == to ? 0 : ((to - from) << Character.SIZE) | text.charAt(from);
+    }
+
+    boolean asksToWait() {
+        int pathEnd = ends[ends.length - 1];
+        return pathEnd < raw.length() && raw.indexOf("wait=", pathEnd) >= 0;
+    }
+
     /** Without decoding it. */
     boolean segmentIs(int number, String text) {
         return ends[number] - start(number) == text.length() && raw.startsWith(text, start(number));

@@ -69,8 +69,7 @@ public final class Views {
             case COMPENSATED -> "compensated";
         };
         state(
-                checkout.key(),
-                checkout,
+checkout.keyText(), checkout,
                 status,
                 checkout.reason() == Checkout.Reason.NONE ? "" : Json.name(checkout.reason()),
                 json);
@@ -161,10 +160,10 @@ public final class Views {
 
     /** A failed phase is shown as the reason. */
     private static void transfer(Saga saga, Enum<?> phase, boolean failed, JsonBuffer json) {
-        state(Saga.idOf(saga.key()), saga, failed ? "failed" : Json.name(phase), failed ? Json.name(phase) : "", json);
+        state(Text.of(Saga.idOf(saga.key())), saga, failed ? "failed" : Json.name(phase), failed ? Json.name(phase) : "", json);
     }
 
-    private static void state(String id, Saga saga, String status, String reason, JsonBuffer json) {
+    private static void state(Text id, Saga saga, String status, String reason, JsonBuffer json) {
         json.writeStringProperty("id", id)
                 .writeConstantProperty("status", status)
                 .writeNumberProperty("version", saga.version());

@@ -40,13 +40,13 @@ public final class BalanceRoutes {
         String name = exchange.target().segment(3);
         String[] parts = name.split(":");
         String id = parts.length == 3 ? parts[name.startsWith("seller:") ? 1 : 2] : "";
-        GatewayEntry gateway = name.matches("gateway:[^:]+:clearing")
+        GatewayEntry gateway = name.startsWith("gateway:") && name.matches("gateway:[^:]+:clearing")
                 ? GatewayRoster.of(exchange.placement()).named(parts[1])
                 : null;
         Account account = gateway != null
                 ? Account.CLEARING
                 : Account.ALL.stream()
-                        .filter(each -> each.nameFor(id).equals(name)
+                        .filter(each -> each.isPerSeller() == name.startsWith("seller:") && each.nameFor(id).equals(name)
                                 && (Ids.isValid(id) || !(each.isPerSeller() || each.isNamed())))
                         .findFirst()
                         .orElseThrow(() -> Problem.notFound("an account is one of "

@@ -181,10 +181,8 @@ public final class JsonBuffer {
     private JsonBuffer quote(byte[] utf8, int from, int length) {
         int start = startToken(length) + 1;
         bytes[start - 1] = '"';
-        System.arraycopy(utf8, from, bytes, start, length);
-        // The closing quote ends the scan.
-        bytes[start + length] = '"';
-        if (PlainBytes.end(bytes, start) == start + length) {
+        if (PlainBytes.copy(utf8, from, length, bytes, start)) {
+            bytes[start + length] = '"';
             size = start + length + 1;
             return this;
         }

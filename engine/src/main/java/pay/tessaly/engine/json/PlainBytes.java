@@ -20,10 +20,7 @@ final class PlainBytes {
     static int end(byte[] bytes, int from) {
         int at = from;
         for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
-            long word = wordAt(bytes, at);
-            // A subtraction sets the top bit of the first byte that is too small. Its borrow spoils only later ones.
-            long marks = (word | (word - ONES * ' ') | ((word ^ (ONES * '"')) - ONES) | ((word ^ (ONES * '\\')) - ONES))
-                    & (ONES << 7);
+long marks = marksIn(wordAt(bytes, at));
             if (marks != 0) {
                 return at + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
             }
@@ -54,6 +51,32 @@ final class PlainBytes {
             word = word << Byte.SIZE | (bytes[at] & 0xFF);
         }
         return word;
+    }
+
+    /** A subtraction sets the top bit of the first byte that is too small. Its borrow spoils only later ones. */
+    private static long marksIn(long word) {
+        return (word | (word - ONES * ' ') | ((word ^ (ONES * '"')) - ONES) | ((word ^ (ONES * '\\')) - ONES)) & (ONES << 7);
+    }
+
+    /** Copies them and returns true if all are plain. It may write a word more than that. */
+    static boolean copy(byte[] source, int from, int length, byte[] into, int to) {
+        long marks = 0;
+        int done = 0;
+        for (; length - done >= Long.BYTES; done += Long.BYTES) {
+            long word = wordAt(source, from + done);
+            marks |= marksIn(word);
+            putWord(into, to + done, word);
+        }
+        long last = 0;
+        if (from + done <= source.length - Long.BYTES) {
+            last = wordAt(source, from + done);
+        } else {
+            for (int at = length - 1; at >= done; at--) {
+                last = (last << Byte.SIZE) | (source[from + at] & 0xFF);
+            }
+        }
+        putWord(into, to + done, last);
+        return (marks | (marksIn(last) & ((1L << (Byte.SIZE * (length - done))) - 1))) == 0;
     }
 
     static void putWord(byte[] bytes, int at, long word) {

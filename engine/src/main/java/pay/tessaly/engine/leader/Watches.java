@@ -66,7 +66,7 @@ final class Watches {
 
     void changed(Saga saga) {
         unarchived.add(saga);
-        List<Watch> watches = byKey.get(saga.key());
+        List<Watch> watches = count == 0 ? null : byKey.get(saga.key());
         if (watches != null && release(watches, watch -> watch.until.test(saga))) {
             byKey.remove(saga.key());
         }

@@ -1,5 +1,7 @@
 package pay.tessaly.money.part;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -65,7 +67,7 @@ public final class ShardState implements Encodable {
     /** What has no name was done by the cluster itself, as a run's payouts are. */
     private void audit(Act act, long nowMs) {
         if (level.atLeast(PartTag.AUDIT.since()) && !act.requester().key().isEmpty()) {
-            part(AuditLog.class).add(act, nowMs);
+            ((AuditLog) requireNonNull(byTag.get(PartTag.AUDIT))).add(act, nowMs);
         }
     }
 
