@@ -54,7 +54,7 @@ public final class Keyring {
                 : null;
         if (key != null) {
             lastHeader = header.getBytes(UTF_8);
-lastText = header;
+            lastText = header;
             lastKey = key;
         }
         return key;

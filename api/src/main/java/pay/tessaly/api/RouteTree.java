@@ -43,7 +43,9 @@ final class RouteTree<R> {
             }
         }
         spelled.add(new RouteTree<>(next));
-        initials = spelled.stream().mapToInt(each -> Target.initials(each.segment, 0, each.segment.length())).toArray();
+        initials = spelled.stream()
+                .mapToInt(each -> Target.initials(each.segment, 0, each.segment.length()))
+                .toArray();
         return spelled.getLast();
     }
 

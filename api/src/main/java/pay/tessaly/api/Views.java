@@ -69,7 +69,8 @@ public final class Views {
             case COMPENSATED -> "compensated";
         };
         state(
-checkout.keyText(), checkout,
+                checkout.keyText(),
+                checkout,
                 status,
                 checkout.reason() == Checkout.Reason.NONE ? "" : Json.name(checkout.reason()),
                 json);
@@ -160,7 +161,12 @@ checkout.keyText(), checkout,
 
     /** A failed phase is shown as the reason. */
     private static void transfer(Saga saga, Enum<?> phase, boolean failed, JsonBuffer json) {
-        state(Text.of(Saga.idOf(saga.key())), saga, failed ? "failed" : Json.name(phase), failed ? Json.name(phase) : "", json);
+        state(
+                Text.of(Saga.idOf(saga.key())),
+                saga,
+                failed ? "failed" : Json.name(phase),
+                failed ? Json.name(phase) : "",
+                json);
     }
 
     private static void state(Text id, Saga saga, String status, String reason, JsonBuffer json) {

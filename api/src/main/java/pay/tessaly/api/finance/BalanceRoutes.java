@@ -46,7 +46,8 @@ public final class BalanceRoutes {
         Account account = gateway != null
                 ? Account.CLEARING
                 : Account.ALL.stream()
-                        .filter(each -> each.isPerSeller() == name.startsWith("seller:") && each.nameFor(id).equals(name)
+                        .filter(each -> each.isPerSeller() == name.startsWith("seller:")
+                                && each.nameFor(id).equals(name)
                                 && (Ids.isValid(id) || !(each.isPerSeller() || each.isNamed())))
                         .findFirst()
                         .orElseThrow(() -> Problem.notFound("an account is one of "

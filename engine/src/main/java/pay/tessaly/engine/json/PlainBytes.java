@@ -20,7 +20,7 @@ final class PlainBytes {
     static int end(byte[] bytes, int from) {
         int at = from;
         for (; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
-long marks = marksIn(wordAt(bytes, at));
+            long marks = marksIn(wordAt(bytes, at));
             if (marks != 0) {
                 return at + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
             }
@@ -55,7 +55,8 @@ long marks = marksIn(wordAt(bytes, at));
 
     /** A subtraction sets the top bit of the first byte that is too small. Its borrow spoils only later ones. */
     private static long marksIn(long word) {
-        return (word | (word - ONES * ' ') | ((word ^ (ONES * '"')) - ONES) | ((word ^ (ONES * '\\')) - ONES)) & (ONES << 7);
+        return (word | (word - ONES * ' ') | ((word ^ (ONES * '"')) - ONES) | ((word ^ (ONES * '\\')) - ONES))
+                & (ONES << 7);
     }
 
     /** Copies them and returns true if all are plain. It may write a word more than that. */

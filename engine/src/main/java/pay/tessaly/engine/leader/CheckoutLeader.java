@@ -172,7 +172,7 @@ public final class CheckoutLeader extends SagaLeader {
             return new Decision.CommitInstead(placed);
         }
         steps.admitted(submit.id());
-        return new Decision.CommitInstead(placed.asProvedNew());
+        return new Decision.CommitInstead(placed.asProvedNew(orchestrator.level()));
     }
 
     /** Takes room for the command's work, and prepares for it. Gives the answer if it is not to be committed. */

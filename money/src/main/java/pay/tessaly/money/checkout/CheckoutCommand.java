@@ -26,6 +26,7 @@ public sealed interface CheckoutCommand extends Command {
     int CAPTURED = 5;
     int TRY_REFUND = 6;
     int UNDO = 7;
+    int START = 8;
     int END_HOLD_WATCH = 15;
     int WATCH_HOLD = 16;
     int WAKE_DUE = 20;
@@ -97,9 +98,12 @@ public sealed interface CheckoutCommand extends Command {
             return all;
         }
 
+        private static Captured readUnchecked(Decoder in) {
+            return new Captured(in.text(), in.count(), in.take(in.remaining()));
+        }
+
         static Captured read(Decoder in) {
-            var captured = new Captured(in.text(), in.count(), in.take(in.remaining()));
-            // So that a malformed one fails here, and not when it is applied.
+            Captured captured = readUnchecked(in);
             Decoder each = captured.legs.fork();
             for (int leg = 0; leg < captured.count; leg++) {
                 each.skipText().count();
@@ -140,8 +144,19 @@ public sealed interface CheckoutCommand extends Command {
             return new Submit(id, order, origin.at(gateway), provedNew);
         }
 
-        public Submit asProvedNew() {
+        /** From V0_5 on the order is all the rest of the command, so no replica need walk it to find its end. */
+        public Command asProvedNew(FeatureLevel level) {
+            if (level.atLeast(FeatureLevel.V0_5)) {
+                return out -> order.write(origin.writeIfKnown(out.number(START)).text(id));
+            }
             return new Submit(id, order, origin, true);
+        }
+
+        private static Submit readStart(Decoder in) {
+            Origin origin = Origin.readIfKnown(in);
+            String id = in.text();
+            byte[] order = in.rest();
+            return new Submit(id, new Order(order, 0, order.length), origin, true);
         }
     }
 
@@ -429,6 +444,27 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
+    /** For a command from the log. Its leader has made it or read it, so its legs aren't checked again. */
+    static CheckoutCommand readCommitted(Decoder in) {
+        if (in.skipIf(START)) {
+            return Submit.readStart(in);
+        }
+        return in.skipIf(CAPTURED) ? Captured.readUnchecked(in) : read(in);
+    }
+
+    /** The checkout that one of the three usual commands is about. It is empty for anything else in the log. */
+    static Text usualSubject(Decoder in) {
+        if (in.skipIf(START)) {
+            return TaggedFields.skipIfAny(in).slice();
+        }
+        if (in.skipIf(SETTLE)) {
+            in.count();
+            return in.slice();
+        }
+        return in.skipIf(CAPTURED) ? in.slice() : Text.EMPTY;
+    }
+
+    /** Fails on all that is malformed, so that applying it can't. */
     static CheckoutCommand read(Decoder in) {
         int tag = in.count();
         return switch (tag) {

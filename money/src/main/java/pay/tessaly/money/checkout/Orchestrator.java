@@ -87,7 +87,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
         Context context = context(nowMs, effects);
-        return switch (CheckoutCommand.read(command)) {
+        return switch (CheckoutCommand.readCommitted(command)) {
             case CheckoutCommand.Submit(String id, Order order, Origin origin, boolean provedNew) ->
                 submit(id, order, origin, provedNew ? null : checkouts.find(id), false, context);
             case CheckoutCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
@@ -134,6 +134,11 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.RefundAll asked -> refunding.askAll(asked, true, context);
             case CheckoutCommand.Allocate(ChargebackAllocation asked) -> clawbacks.allocate(asked, context);
         };
+    }
+
+    @Override
+    public void prefetch(Decoder commands) {
+        checkouts.prefetch(commands, CheckoutCommand::usualSubject);
     }
 
     Context context(long nowMs, Effects effects) {
