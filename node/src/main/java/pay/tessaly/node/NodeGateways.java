@@ -117,7 +117,7 @@ final class NodeGateways {
         var references = new References(reactor.view().placement().clusterName());
         return new GatewayScheduler(
                 reactor.loop(),
-                new HttpGateway(guarded(place, reactor), links.flags().key(), references, timeouts, terms::profile),
+                new HttpGateway(guarded(place, reactor, links.to(place, reactor)), links.flags().key(), references, timeouts, terms::profile, reactor.bulkhead()),
                 place,
                 budgets.at(place),
                 healths.computeIfAbsent(place, _ -> new GatewayHealth()),
@@ -126,9 +126,9 @@ final class NodeGateways {
                 meters.of(reactor));
     }
 
-    private HttpGateway.Endpoint guarded(int place, Reactor reactor) {
+    private HttpGateway.Endpoint guarded(int place, Reactor reactor, HttpGateway.Endpoint link) {
         HttpGateway.Endpoint fresh =
-                Standby.guard(reactor, new Guarded.Gateway(links.to(place, reactor), reactor.bulkhead()));
+                Standby.guard(reactor, link);
         return watch == null ? fresh : watch.guard(place, reactor, fresh);
     }
 
@@ -139,7 +139,7 @@ final class NodeGateways {
                 _ -> links.forEach(
                         reactor,
                         place -> new HttpSettlements(
-                                guarded(place, reactor),
+                                guarded(place, reactor, new Guarded.Gateway(links.to(place, reactor), reactor.bulkhead())),
                                 links.flags().key(),
                                 reactor.loop()::schedule,
                                 feedSorter,

@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -48,7 +47,7 @@ public final class CallDispatcher {
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
     private final CallTable open = new CallTable();
-    private final Encoder scratch = new Encoder();
+    private final PackedCall.Pages pages = new PackedCall.Pages();
     private final Pauses pauses;
     private final LeaseWaiters leaseWaiters;
     private final CallGate gate;
@@ -339,7 +338,7 @@ public final class CallDispatcher {
 
     private void noteTwin(InFlightCall inFlightCall) {
         if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.mayHaveRunTwice()) {
-            onPossibleTwin.accept(inFlightCall.owner);
+            onPossibleTwin.accept(inFlightCall.owner());
         }
     }
 
@@ -447,8 +446,8 @@ public final class CallDispatcher {
         return pauses;
     }
 
-    Encoder scratch() {
-        return scratch;
+    PackedCall.Pages pages() {
+        return pages;
     }
 
     Loop loop() {

@@ -2,9 +2,8 @@ package pay.tessaly.engine.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +18,11 @@ import pay.tessaly.money.saga.Saga;
 final class CallTable {
     private static final int USUAL_CALLS = 8;
 
-    /** Each array is filled from its start, and has at least one call. */
-    private final Map<String, @Nullable InFlightCall[]> bySaga = new HashMap<>();
+    /** By the hash of the saga's key, so two sagas may share an array. Each is filled from its start, and has at least one call. */
+    private final Int2ObjectOpenHashMap<@Nullable InFlightCall[]> bySaga = new Int2ObjectOpenHashMap<>();
 
     void add(OperationRef ref, InFlightCall call) {
-        String saga = sagaOf(ref);
+        int saga = sagaOf(ref);
         @Nullable InFlightCall[] calls = bySaga.get(saga);
         int count = calls == null ? 0 : count(calls);
         if (calls == null || count == calls.length) {
@@ -43,7 +42,7 @@ final class CallTable {
 
     @Nullable
     InFlightCall remove(OperationRef ref) {
-        String saga = sagaOf(ref);
+        int saga = sagaOf(ref);
         @Nullable InFlightCall[] calls = bySaga.get(saga);
         int place = calls == null ? -1 : placeOf(ref, calls);
         if (calls == null || place < 0) {
@@ -90,10 +89,10 @@ final class CallTable {
         return count;
     }
 
-    private static String sagaOf(OperationRef ref) {
+    private static int sagaOf(OperationRef ref) {
         return switch (ref.kind()) {
-            case AUTHORIZATION, CAPTURE, VOID, REVERSAL -> ref.owner();
-            case REFUND, PAYOUT -> Saga.key(ref.owner(), ref.part());
+            case AUTHORIZATION, CAPTURE, VOID, REVERSAL -> ref.owner().hashCode();
+            case REFUND, PAYOUT -> Saga.key(ref.owner(), ref.part()).hashCode();
         };
     }
 }

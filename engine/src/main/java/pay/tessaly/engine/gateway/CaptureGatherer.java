@@ -74,7 +74,7 @@ final class CaptureGatherer {
         group.successes = null;
         group.gathering = false;
         if (successes != null) {
-            commit.accept(CheckoutCommand.Captured.of(inFlightCall.owner, group.gathered, successes));
+            commit.accept(CheckoutCommand.Captured.of(inFlightCall.owner(), group.gathered, successes));
         }
     }
 }

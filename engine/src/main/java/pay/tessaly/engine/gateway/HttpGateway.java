@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,19 +62,22 @@ public final class HttpGateway implements Gateway {
     private final References references;
     private final CallTimeouts timeouts;
     private final Supplier<GatewayProfile> profile;
+    private final Executor guard;
     private boolean listsCaptures = true;
     private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
 
     public HttpGateway(Endpoint endpoint, String key, References references, CallTimeouts timeouts) {
-        this(endpoint, key, references, timeouts, () -> GatewayProfile.STANDARD);
+        this(endpoint, key, references, timeouts, () -> GatewayProfile.STANDARD, Runnable::run);
     }
 
+    /** @param guard takes each answer, at once */
     public HttpGateway(
             Endpoint endpoint,
             String key,
             References references,
             CallTimeouts timeouts,
-            Supplier<GatewayProfile> profile) {
+            Supplier<GatewayProfile> profile, Executor guard) {
+        this.guard = guard;
         this.profile = profile;
         this.timeouts = timeouts;
         this.endpoint = endpoint;
@@ -115,12 +119,32 @@ public final class HttpGateway implements Gateway {
                 "idempotency-key",
                 keyOf(ref, reference));
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
-        long expected = Fingerprint.LOCAL.of(call, reference);
-        exchange(
-                ref,
+        endpoint.send(
                 new Request("POST", path, headers, body),
-                answer -> HttpAnswers.match(HttpAnswers.operation(answer), Fingerprint.LOCAL, expected),
-                then);
+                timeouts.nextMs(ref.kind()),
+                new Sent(ref.kind(), Fingerprint.LOCAL.of(call, reference), then));
+    }
+
+    /** All that a call keeps here while the gateway works. It is one object, since the collector pauses for each. */
+    private final class Sent implements Consumer<Response> {
+        private final OperationRef.Kind kind;
+        private final long expected;
+        private final Consumer<GatewayResult> then;
+
+        Sent(OperationRef.Kind kind, long expected, Consumer<GatewayResult> then) {
+            this.kind = kind;
+            this.expected = expected;
+            this.then = then;
+        }
+
+        @Override
+        public void accept(Response response) {
+            take(kind, Purpose.CREATE, response, this::read, then);
+        }
+
+        private GatewayResult read(byte[] body) {
+            return HttpAnswers.match(HttpAnswers.operation(body), Fingerprint.LOCAL, expected);
+        }
     }
 
     private static String keyOf(OperationRef ref, String reference) {
@@ -312,7 +336,12 @@ public final class HttpGateway implements Gateway {
         // The request and the ref aren't kept, or the collector would copy them for as long as the gateway takes.
         Purpose purpose = Purpose.of(request);
         OperationRef.Kind kind = ref.kind();
-        endpoint.send(request, timeouts.nextMs(ref.kind()), response -> {
+        endpoint.send(request, timeouts.nextMs(kind), response -> take(kind, purpose, response, reader, then));
+    }
+
+    private void take(
+            OperationRef.Kind kind, Purpose purpose, Response response, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+        guard.execute(() -> {
             if (response.status() == 401) {
                 endpoint.keyRefused();
             }

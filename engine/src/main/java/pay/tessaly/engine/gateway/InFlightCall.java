@@ -85,7 +85,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     /** @param ageMs at least as long as has passed since another could first use the key */
     InFlightCall(CallDispatcher dispatcher, GatewayCall call, CallSafety.Origin origin, long ageMs) {
-        super(call, dispatcher.scratch());
+        super(call, dispatcher.pages());
         this.dispatcher = dispatcher;
         this.origin = origin;
         scheduler = dispatcher.gateways().of(call);
@@ -116,7 +116,6 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     private CallSafety newSafety(long lastSentMs, long ageMs, CallSafety.Origin origin) {
-
         return new CallSafety(
                 scheduler.gateway().profile(), kind, lastSentMs, lastSentMs - ageMs + scheduler.safeWindowMs(), origin);
     }
@@ -169,6 +168,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             scheduler.enqueue(this);
         } else {
             activity = Activity.PAUSED;
+            leavePage();
             pauseEndMs = dispatcher.pauses().add(this, delayMs);
         }
     }
