@@ -199,7 +199,13 @@ public final class Exchange {
                     newWork.failed(reactor.loop().nowMs() - sentMs);
                 }
             }
-            run(() -> then.accept(open(answer)));
+            if (answer instanceof Answer.Refused) {
+                // At a slow gateway most requests end here, so nothing is thrown.
+                Problem refusal = Problem.of(answer);
+                refuse(refusal, refusal.toResponse());
+            } else {
+                run(() -> then.accept(open(answer)));
+            }
         });
         if (newWork != null) {
             newWork.sent();
@@ -349,7 +355,7 @@ public final class Exchange {
             if (reservation != null) {
                 reservation.release();
             }
-            log.answered(this, route, response.status(), reactor.loop().nowMs() - startedMs);
+            log.answered(this, route, response.status(), Math.max(0, reactor.loop().recentMs() - startedMs));
             respond.accept(response);
         }
     }
