@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** An entry of HPACK's tables. One that HTTP/2 forbids takes its place there too, or the two ends' tables would differ. */
-record HeaderField(HeaderName name, String value, boolean hasValidValue) {
+record HeaderField(HeaderName name, String value, boolean hasValidValue, int size) {
     /** RFC 7541, appendix A. Its indexes start at 1. */
     static final List<HeaderField> STATIC_TABLE = Arrays.stream("""
             :authority; :method=GET; :method=POST; :path=/; :path=/index.html; :scheme=http; :scheme=https;
@@ -20,7 +20,7 @@ record HeaderField(HeaderName name, String value, boolean hasValidValue) {
             .map(parts -> new HeaderField(HeaderName.of(parts[0].intern()), parts[1].intern(), true))
             .toList();
 
-    int size() {
-        return HeaderSize.of(name.text(), value);
+    HeaderField(HeaderName name, String value, boolean hasValidValue) {
+        this(name, value, hasValidValue, HeaderSize.of(name.text(), value));
     }
 }

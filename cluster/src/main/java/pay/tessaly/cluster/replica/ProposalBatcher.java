@@ -155,7 +155,7 @@ final class ProposalBatcher implements Leader {
      * from its arriving later, and one search of the index after another costs far less than each with cold caches.
      */
     void write(Decoder command, Consumer<Answer> reply) {
-        undecided.add(new Write(command, gate.forWrite(reply), loop.nowMs()));
+        undecided.add(new Write(command, gate.forWrite(reply), loop.recentMs()));
         if (undecided.size() >= MAX_UNDECIDED) {
             decideAll();
         }
@@ -230,7 +230,7 @@ final class ProposalBatcher implements Leader {
         if (proposed.size() > Router.MAX_CALL_BYTES) {
             Oversized.refuse("a leader's command", proposed.size(), Router.MAX_CALL_BYTES);
         } else if (!failed) {
-            enqueue(proposed, null, loop.nowMs());
+            enqueue(proposed, null, loop.recentMs());
         }
     }
 
@@ -480,7 +480,8 @@ final class ProposalBatcher implements Leader {
 
     @Override
     public long earlierLeaseLeftMs() {
-        return Math.max(0, earlierLeaseEndMs - loop.nowMs());
+        // A round that was sent after its end proves that without a look at the clock.
+        return confirmedMs >= earlierLeaseEndMs ? 0 : Math.max(0, earlierLeaseEndMs - loop.nowMs());
     }
 
     @Override

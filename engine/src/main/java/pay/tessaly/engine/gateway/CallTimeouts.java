@@ -84,7 +84,7 @@ public final class CallTimeouts {
     /** @param first a replay or a read may be quick where the operation is slow, so only a first request can shorten the wait */
     void answered(OperationRef.Kind kind, long askedMs, boolean first) {
         Timer timer = timers.get(kind.ordinal());
-        long tookMs = loop.nowMs() - askedMs;
+        long tookMs = Math.max(0, loop.recentMs() - askedMs);
         if (askedMs >= timer.probingSinceMs && tookMs > timeoutMs(kind)) {
             // Probes are too few to move an average. One that is late among prompt answers was only held up.
             timer.meanMs = tookMs;
