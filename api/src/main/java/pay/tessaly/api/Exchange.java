@@ -355,7 +355,8 @@ public final class Exchange {
             if (reservation != null) {
                 reservation.release();
             }
-            log.answered(this, route, response.status(), Math.max(0, reactor.loop().recentMs() - startedMs));
+            log.answered(
+                    this, route, response.status(), Math.max(0, reactor.loop().recentMs() - startedMs));
             respond.accept(response);
         }
     }

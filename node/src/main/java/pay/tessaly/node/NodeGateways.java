@@ -117,7 +117,13 @@ final class NodeGateways {
         var references = new References(reactor.view().placement().clusterName());
         return new GatewayScheduler(
                 reactor.loop(),
-                new HttpGateway(guarded(place, reactor, links.to(place, reactor)), links.flags().key(), references, timeouts, terms::profile, reactor.bulkhead()),
+                new HttpGateway(
+                        guarded(place, reactor, links.to(place, reactor)),
+                        links.flags().key(),
+                        references,
+                        timeouts,
+                        terms::profile,
+                        reactor.bulkhead()),
                 place,
                 budgets.at(place),
                 healths.computeIfAbsent(place, _ -> new GatewayHealth()),
@@ -127,8 +133,7 @@ final class NodeGateways {
     }
 
     private HttpGateway.Endpoint guarded(int place, Reactor reactor, HttpGateway.Endpoint link) {
-        HttpGateway.Endpoint fresh =
-                Standby.guard(reactor, link);
+        HttpGateway.Endpoint fresh = Standby.guard(reactor, link);
         return watch == null ? fresh : watch.guard(place, reactor, fresh);
     }
 
@@ -139,7 +144,10 @@ final class NodeGateways {
                 _ -> links.forEach(
                         reactor,
                         place -> new HttpSettlements(
-                                guarded(place, reactor, new Guarded.Gateway(links.to(place, reactor), reactor.bulkhead())),
+                                guarded(
+                                        place,
+                                        reactor,
+                                        new Guarded.Gateway(links.to(place, reactor), reactor.bulkhead())),
                                 links.flags().key(),
                                 reactor.loop()::schedule,
                                 feedSorter,

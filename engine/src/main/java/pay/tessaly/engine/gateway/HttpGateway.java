@@ -76,7 +76,8 @@ public final class HttpGateway implements Gateway {
             String key,
             References references,
             CallTimeouts timeouts,
-            Supplier<GatewayProfile> profile, Executor guard) {
+            Supplier<GatewayProfile> profile,
+            Executor guard) {
         this.guard = guard;
         this.profile = profile;
         this.timeouts = timeouts;
@@ -340,7 +341,11 @@ public final class HttpGateway implements Gateway {
     }
 
     private void take(
-            OperationRef.Kind kind, Purpose purpose, Response response, Function<byte[], GatewayResult> reader, Consumer<GatewayResult> then) {
+            OperationRef.Kind kind,
+            Purpose purpose,
+            Response response,
+            Function<byte[], GatewayResult> reader,
+            Consumer<GatewayResult> then) {
         guard.execute(() -> {
             if (response.status() == 401) {
                 endpoint.keyRefused();

@@ -71,7 +71,10 @@ class PackedCall {
 
     final boolean isNamedBy(OperationRef ref) {
         Decoder in = row();
-        return kind == ref.kind() && in.takeTextEquals(ref.owner()) && in.takeTextEquals(ref.part()) && in.count() == ref.attempt();
+        return kind == ref.kind()
+                && in.takeTextEquals(ref.owner())
+                && in.takeTextEquals(ref.part())
+                && in.count() == ref.attempt();
     }
 
     private Decoder row() {
