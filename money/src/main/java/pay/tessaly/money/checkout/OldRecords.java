@@ -31,7 +31,7 @@ public record OldRecords(long nextDueMs, Set<String> beingRefunded) implements S
         return switch (record.kind()) {
             case Stored.CHECKOUT -> !beingRefunded.contains(record.key());
             case Stored.ENDED_LEG, Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT -> true;
-            case Stored.PARKED ->
+            case Stored.PARKED, Stored.NEW_HOLD ->
                 isHidden.getAsBoolean()
                         || Checkout.read(record.key(), record.value()).dueMs() < nextDueMs;
             default -> false;

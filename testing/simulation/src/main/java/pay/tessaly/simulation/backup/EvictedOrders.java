@@ -86,8 +86,12 @@ final class EvictedOrders {
     private static boolean isEvicted(String id, int shard, Machine machine) {
         Inspection replica = machine.inspect(shard);
         ShardHistory.Item record = replica == null ? null : replica.history().find(id);
-        return record != null
-                && record.local() == null
+        // A look-up may be answered from memory, and a scan isn't.
+        List<ShardHistory.Item> scanned = new ArrayList<>();
+        return replica != null
+                && record != null
+                && replica.history().scan(record.position(), item -> !scanned.add(item))
+                && scanned.getFirst().local() == null
                 && !new String(
                                 machine.disk().read("shards/" + shard + "/history", record.position(), (int)
                                         (record.next() - record.position())),

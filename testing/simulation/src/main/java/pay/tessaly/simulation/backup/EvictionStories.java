@@ -63,7 +63,8 @@ public final class EvictionStories implements Scenario {
         store = world.store();
         archive = Enabling.atOnce(world);
         world.receiveWebhooks((request, respond) -> {
-            if (takesWebhooks && new String(request.body(), StandardCharsets.UTF_8).contains("\"regular\"")) {
+            String event = new String(request.body(), StandardCharsets.UTF_8);
+            if (takesWebhooks && event.contains("checkout.completed") && event.contains("\"regular\"")) {
                 delivered.add(String.valueOf(request.headers().get("webhook-id")));
             }
             respond.accept(new Response(takesWebhooks ? 204 : 500, Headers.NONE, new byte[0]));
