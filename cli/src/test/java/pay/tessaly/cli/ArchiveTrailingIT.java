@@ -38,7 +38,7 @@ class ArchiveTrailingIT {
                     "the sale is there",
                     () -> cluster.api(1).get("/v1/checkouts/sold").text().contains("completed"));
             assertThat(tpay(1, "promote", "--no-recover")).contains("known to lack");
-            assertThat(tpay(0, "promote")).contains("tpay recover");
+            assertThat(cluster.promote(environment)).contains("tpay recover");
         }
     }
 
@@ -59,7 +59,7 @@ class ArchiveTrailingIT {
             Files.move(away, folder.resolve("archive"));
 
             takeOver(cluster);
-            assertThat(tpay(0, "promote")).contains("tpay recover");
+            assertThat(cluster.promote(environment)).contains("tpay recover");
         }
     }
 

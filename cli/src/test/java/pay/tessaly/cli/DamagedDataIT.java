@@ -116,14 +116,28 @@ class DamagedDataIT {
         node.process().kill();
         node.wipeDisk();
         node.process().start();
-        cluster.awaitReady(3);
+        cluster.awaitCurrent(3);
     }
 
-    /** The third node has just copied each shard, so it has checkpoints and histories. */
-    @Test
-    @Order(4)
-    void damagedFilesAreNoticedAndRebuilt() throws Exception {
-        LocalNode node = cluster.node(3);
+    /** Only a copy leaves a checkpoint that needs the history. A leader that was elected meanwhile sends its log instead. */
+private void copySecondShardToThirdNode() throws Exception {
+ LocalNode node = cluster.node(3);
+ Path log = cluster.folder.resolve("n3.log");
+ SmallCluster.await("n3 copies shard 2", () -> {
+  node.process().kill();
+  node.wipeDisk();
+  int logged = Files.readString(log).length();
+  node.process().start();
+  cluster.awaitCurrent(3);
+  return Files.readString(log).substring(logged).contains("shard 2 goes from entry 0");
+ });
+}
+
+@Test
+@Order(4)
+void damagedFilesAreNoticedAndRebuilt() throws Exception {
+copySecondShardToThirdNode();
+LocalNode node = cluster.node(3);
         node.process().kill();
         flipBit(node.data().resolve("shards/1/checkpoint"), -1);
         flipBit(node.data().resolve("shards/2/history"), 30);
@@ -136,7 +150,7 @@ class DamagedDataIT {
         cluster.awaitLog(3, "shards/2/history is damaged");
         cluster.awaitLog(3, "it is rebuilt from the history");
         cluster.awaitLog(3, "log/1 is damaged");
-        cluster.awaitReady(3);
+        cluster.awaitCurrent(3);
     }
 
     /** A negative offset counts from the end. */

@@ -177,7 +177,7 @@ class OperationsIT {
                 .contains(
                         "tpay_refusals_total{cause=\"new checkouts are paused\",status=\"503\"} 1.0",
                         "tpay_intake_paused{kind=\"checkouts\"} 1.0");
-        awaitLine("request_refused", "refused");
+        SmallCluster.await("the refusal is logged", () -> isLogged("request_refused", "refused"));
         assertThat(logs().lines())
                 .anySatisfy(line -> assertThat(line)
                         .contains("\"admin_change\"", "\"key\":\"admin\"", "/pause", "\"subject\":\"checkouts\""));
@@ -192,15 +192,15 @@ class OperationsIT {
     void anUnknownOutcomeAndItsCompensationAreMeasuredAndLoggedWithTheTrace() throws Exception {
         cluster.gateway().pause();
         try {
-            assertThat(traced("PUT", "/v1/checkouts/stuck", ORDER).statusCode()).isEqualTo(202);
-            awaitLine("outcome_unknown", "stuck");
+            // Only the leader's memory has the trace, and a repeat tells a new leader.
+SmallCluster.await("the unknown outcome is logged", () -> traced("PUT", "/v1/checkouts/stuck", ORDER).statusCode() == 202 && isLogged("outcome_unknown", "stuck"));
             eventually(() -> assertThat(sum("tpay_unknown_outcomes")).isEqualTo(1));
             eventually(() -> assertThat(sum("tpay_unknown_outcome_age_seconds")).isPositive());
             answerTo(() -> admin.send("POST", "/v1/checkouts/stuck/cancel", ""));
         } finally {
             cluster.gateway().resume();
         }
-        awaitLine("checkout_compensated", "stuck");
+        SmallCluster.await("the compensation is logged", () -> traced("PUT", "/v1/checkouts/stuck", ORDER).statusCode() == 200 && isLogged("checkout_compensated", "stuck"));
         eventually(() -> assertThat(sum("tpay_unknown_outcomes")).isZero());
         eventually(() ->
                 assertThat(sum("tpay_checkouts_total{outcome=\"canceled\"}")).isEqualTo(1));
@@ -332,13 +332,12 @@ class OperationsIT {
         }
     }
 
-    private static void awaitLine(String event, String checkout) throws Exception {
-        onEveryNode(_ -> logs().lines()
+    private static boolean isLogged(String event, String checkout) throws IOException { return logs().lines()
                 .filter(line -> line.startsWith("{") && line.endsWith("}"))
                 .map(JsonMapper.shared()::readTree)
                 .anyMatch(line -> line.path("event").asString().equals(event)
                         && line.path("checkout").asString().equals(checkout)
-                        && line.path("trace_id").asString().equals(TRACE)));
+                        && line.path("trace_id").asString().equals(TRACE));
     }
 
     private static double sum(String series) throws InterruptedException {

@@ -80,7 +80,7 @@ class TakeOverIT {
             cluster.killNodes();
             cluster.restartOn(folder.resolve("new"));
             cluster.awaitRefusal(1, "early", 503, "tpay promote");
-            assertThat(tpay(0, "promote")).contains("is the live one");
+            assertThat(cluster.promote(environment)).contains("is the live one").doesNotContain("tpay recover");
             assertEachIsChargedOnce(cluster);
             tpay(0, "verify");
             assertThat(tpay(0, "restore", archive, "--into=next")).contains("for a drill");
