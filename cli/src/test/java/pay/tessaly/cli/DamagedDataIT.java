@@ -137,6 +137,7 @@ private void copySecondShardToThirdNode() throws Exception {
 @Order(4)
 void damagedFilesAreNoticedAndRebuilt() throws Exception {
 copySecondShardToThirdNode();
+cluster.complete(3, "in-the-log");
 LocalNode node = cluster.node(3);
         node.process().kill();
         flipBit(node.data().resolve("shards/1/checkpoint"), -1);
@@ -203,7 +204,7 @@ LocalNode node = cluster.node(3);
             assertThat(cluster.read(1, "/v1/accounts/gateway:clearing?currency=USD")
                             .path("debits")
                             .asInt())
-                    .isEqualTo(100 * (CHECKOUTS + 2));
+                    .isEqualTo(100 * (CHECKOUTS + 3));
         } finally {
             resumed.forEach(node -> node.process().destroyForcibly().onExit().join());
         }
