@@ -1,5 +1,6 @@
 package pay.tessaly.api.payments;
 
+import pay.tessaly.engine.recovery.LaterGateways;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -287,7 +288,8 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                 (GatewayResult gatewayResult, List<GatewayOperation> found) -> exchange.run(() -> {
                     if (found.isEmpty() && (!isOutwaited || gatewayResult != GatewayResult.Nothing.NOT_FOUND)) {
                         throw Problem.unavailable(
-                                "the cluster was restored, and can't yet tell whether this was made before");
+                                "the cluster was restored, and can't yet tell whether this was made before"
++ (LaterGateways.areInDoubt(exchange.placement()) ? "; it waits for `tpay recover --gateways`" : ""));
                     }
                     then.accept(found);
                 }));
