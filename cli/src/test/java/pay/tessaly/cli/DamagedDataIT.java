@@ -1,5 +1,6 @@
 package pay.tessaly.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.cli.Patience.answerTo;
 import static pay.tessaly.cli.Patience.eventually;
@@ -120,31 +121,34 @@ class DamagedDataIT {
     }
 
     /** Only a copy leaves a checkpoint that needs the history. A leader that was elected meanwhile sends its log instead. */
-private void copySecondShardToThirdNode() throws Exception {
- LocalNode node = cluster.node(3);
- Path log = cluster.folder.resolve("n3.log");
- SmallCluster.await("n3 copies shard 2", () -> {
-  node.process().kill();
-  node.wipeDisk();
-  int logged = Files.readString(log).length();
-  node.process().start();
-  cluster.awaitCurrent(3);
-  return Files.readString(log).substring(logged).contains("shard 2 goes from entry 0");
- });
-}
+    private void copySecondShardToThirdNode() throws Exception {
+        LocalNode node = cluster.node(3);
+        Path log = cluster.folder.resolve("n3.log");
+        SmallCluster.await("n3 copies shard 2", () -> {
+            node.process().kill();
+            node.wipeDisk();
+            int logged = Files.readString(log).length();
+            node.process().start();
+            cluster.awaitCurrent(3);
+            return Files.readString(log).substring(logged).contains("shard 2 goes from entry 0");
+        });
+    }
 
-@Test
-@Order(4)
-void damagedFilesAreNoticedAndRebuilt() throws Exception {
-copySecondShardToThirdNode();
-cluster.complete(3, "in-the-log");
-LocalNode node = cluster.node(3);
+    @Test
+    @Order(4)
+    void damagedFilesAreNoticedAndRebuilt() throws Exception {
+        copySecondShardToThirdNode();
+        LocalNode node = cluster.node(3);
+        // What lies before the checkpoints isn't needed, and a bad last write counts as torn.
+        int neededRecord = sellAndFindInLog("needed");
+        sellAndFindInLog("last-write");
         node.process().kill();
         flipBit(node.data().resolve("shards/1/checkpoint"), -1);
         flipBit(node.data().resolve("shards/2/history"), 30);
         Path index = Files.createDirectories(node.data().resolve("shards/3/index"));
         Files.write(index.resolve(ShardFiles.START + "-999999"), new byte[200]);
         flipBit(node.data().resolve("log/1"), 5);
+        flipBit(node.data().resolve("log/1"), neededRecord);
         node.process().start();
 
         cluster.awaitLog(3, "shard 1 has no intact checkpoint");
@@ -152,6 +156,14 @@ LocalNode node = cluster.node(3);
         cluster.awaitLog(3, "it is rebuilt from the history");
         cluster.awaitLog(3, "log/1 is damaged");
         cluster.awaitCurrent(3);
+    }
+
+    private int sellAndFindInLog(String id) throws Exception {
+        Path log = cluster.node(3).data().resolve("log/1");
+        cluster.complete(1, id);
+        SmallCluster.await(
+                "n3 logs " + id, () -> Files.readString(log, ISO_8859_1).contains(id));
+        return Files.readString(log, ISO_8859_1).indexOf(id);
     }
 
     /** A negative offset counts from the end. */
@@ -204,7 +216,7 @@ LocalNode node = cluster.node(3);
             assertThat(cluster.read(1, "/v1/accounts/gateway:clearing?currency=USD")
                             .path("debits")
                             .asInt())
-                    .isEqualTo(100 * (CHECKOUTS + 3));
+                    .isEqualTo(100 * (CHECKOUTS + 4));
         } finally {
             resumed.forEach(node -> node.process().destroyForcibly().onExit().join());
         }

@@ -193,14 +193,20 @@ class OperationsIT {
         cluster.gateway().pause();
         try {
             // Only the leader's memory has the trace, and a repeat tells a new leader.
-SmallCluster.await("the unknown outcome is logged", () -> traced("PUT", "/v1/checkouts/stuck", ORDER).statusCode() == 202 && isLogged("outcome_unknown", "stuck"));
+            SmallCluster.await(
+                    "the unknown outcome is logged",
+                    () -> traced("PUT", "/v1/checkouts/stuck", ORDER).statusCode() == 202
+                            && isLogged("outcome_unknown", "stuck"));
             eventually(() -> assertThat(sum("tpay_unknown_outcomes")).isEqualTo(1));
             eventually(() -> assertThat(sum("tpay_unknown_outcome_age_seconds")).isPositive());
             answerTo(() -> admin.send("POST", "/v1/checkouts/stuck/cancel", ""));
         } finally {
             cluster.gateway().resume();
         }
-        SmallCluster.await("the compensation is logged", () -> traced("PUT", "/v1/checkouts/stuck", ORDER).statusCode() == 200 && isLogged("checkout_compensated", "stuck"));
+        SmallCluster.await(
+                "the compensation is logged",
+                () -> traced("PUT", "/v1/checkouts/stuck", ORDER).statusCode() == 200
+                        && isLogged("checkout_compensated", "stuck"));
         eventually(() -> assertThat(sum("tpay_unknown_outcomes")).isZero());
         eventually(() ->
                 assertThat(sum("tpay_checkouts_total{outcome=\"canceled\"}")).isEqualTo(1));
@@ -332,7 +338,8 @@ SmallCluster.await("the unknown outcome is logged", () -> traced("PUT", "/v1/che
         }
     }
 
-    private static boolean isLogged(String event, String checkout) throws IOException { return logs().lines()
+    private static boolean isLogged(String event, String checkout) throws IOException {
+        return logs().lines()
                 .filter(line -> line.startsWith("{") && line.endsWith("}"))
                 .map(JsonMapper.shared()::readTree)
                 .anyMatch(line -> line.path("event").asString().equals(event)

@@ -1,8 +1,8 @@
 package pay.tessaly.cli;
 
-import static pay.tessaly.cli.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.cli.Patience.answerTo;
+import static pay.tessaly.cli.Patience.eventually;
 
 import java.io.IOException;
 import java.net.URI;
@@ -103,12 +103,15 @@ final class SmallCluster implements AutoCloseable {
     }
 
     /** A node is ready as soon as it can pass requests on, which may be before it has copied its six shards. */
-void awaitCurrent(int node) throws Exception {
- awaitReady(node);
- eventually(() -> assertThat(replicas(node)).map(replica -> replica.path("state").asString()).hasSize(6).containsOnly("current"));
-}
+    void awaitCurrent(int node) throws Exception {
+        awaitReady(node);
+        eventually(() -> assertThat(replicas(node))
+                .map(replica -> replica.path("state").asString())
+                .hasSize(6)
+                .containsOnly("current"));
+    }
 
-void killNodes() {
+    void killNodes() {
         processes.nodes().forEach(node -> node.process().kill());
     }
 
@@ -125,16 +128,16 @@ void killNodes() {
     }
 
     /** Each election makes it compare the feeds anew, so the command may run out of time, and say to run it again. */
-String promote(Map<String, String> environment) throws Exception {
- List<Tpay> tries = new ArrayList<>();
- await("the promotion has an outcome", () -> {
-   tries.add(Tpay.start(folder, environment, "promote"));
-   return tries.getLast().process().waitFor() != 3;
- });
- return tries.getLast().expectExit(0);
-}
+    String promote(Map<String, String> environment) throws Exception {
+        List<Tpay> tries = new ArrayList<>();
+        await("the promotion has an outcome", () -> {
+            tries.add(Tpay.start(folder, environment, "promote"));
+            return tries.getLast().process().waitFor() != 3;
+        });
+        return tries.getLast().expectExit(0);
+    }
 
-/** The node's replicas, without the directory's. */
+    /** The node's replicas, without the directory's. */
     List<JsonNode> replicas(int node) throws InterruptedException {
         return api(node)
                 .get("/v1/node")

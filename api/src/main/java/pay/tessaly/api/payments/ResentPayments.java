@@ -1,6 +1,5 @@
 package pay.tessaly.api.payments;
 
-import pay.tessaly.engine.recovery.LaterGateways;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -24,6 +23,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -289,7 +289,9 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
                     if (found.isEmpty() && (!isOutwaited || gatewayResult != GatewayResult.Nothing.NOT_FOUND)) {
                         throw Problem.unavailable(
                                 "the cluster was restored, and can't yet tell whether this was made before"
-+ (LaterGateways.areInDoubt(exchange.placement()) ? "; it waits for `tpay recover --gateways`" : ""));
+                                        + (LaterGateways.areInDoubt(exchange.placement())
+                                                ? "; it waits for `tpay recover --gateways`"
+                                                : ""));
                     }
                     then.accept(found);
                 }));
