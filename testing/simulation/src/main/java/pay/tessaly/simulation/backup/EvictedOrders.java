@@ -49,15 +49,22 @@ final class EvictedOrders {
         time = world.time();
         client = world.client();
         world.gateway().setWeather(Weather.INSTANT);
-        Promotion.expect(put("held", order("someone", true)), "status", "authorized");
+        hold("held", order("someone", true));
         for (int number = 0; number < COUNT; number++) {
             String id = "old-" + number;
-            put(id, orderOf(id));
             if (isManual(id)) {
+                hold(id, orderOf(id));
                 capture(id);
+            } else {
+                put(id, orderOf(id));
             }
             untouched.put(id, client.get(path(id)));
         }
+    }
+
+    private void hold(String id, String order) {
+        client.await("PUT", path(id), order);
+        await(() -> client.get(path(id)).path("status").asString().equals("authorized"), "a hold");
     }
 
     /** Later sales must have filled their segments. */
