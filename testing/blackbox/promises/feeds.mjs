@@ -40,10 +40,11 @@ export const FEED_PROMISES = [
         .map((event, index) => ({ ...event, index }))
         .filter(({ type }) => /^(checkout|refund|payout)\./.test(type) && !NOT_OUTCOMES.includes(type));
       const eventsOf = group(outcomes, subjectOf);
-      for (const { path, type, final } of facts.saved) {
+      for (const { path, type, body, final } of facts.saved) {
         const returns = facts.moved(path, "payout_return").map(() => "returned");
         const due = (final.status === "returned" ? ["paid", ...returns] : [final.status]).map((is) => `${type}.${is}`);
-        const events = eventsOf(path);
+        const wasHeld = body?.capture === "manual" && eventsOf(path)[0]?.type === "checkout.authorized";
+        const events = eventsOf(path).slice(wasHeld ? 1 : 0);
         const types = events.map((event) => event.type);
         const isInTime = cameInTime(eventTail, events[0]?.index ?? 0, facts.heard(path));
         expect(isDeepStrictEqual(types, due) && isInTime, path, due, events);
