@@ -39,9 +39,9 @@ const up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folde
 export let base = "";
 export let key = "";
 
-/** Repeats a call that is told to try again, as a client should. @type {(method: string, path: string, body?: object) => Promise<any>} */
-export async function api(method, path, body) {
-  const request = { method, headers: { authorization: `Bearer ${key}` }, body: JSON.stringify(body) };
+/** Repeats a call that is told to try again, as a client should. @type {(method: string, path: string, body?: object, headers?: object) => Promise<any>} */
+export async function api(method, path, body, headers) {
+  const request = { method, headers: { authorization: `Bearer ${key}`, ...headers }, body: JSON.stringify(body) };
   for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(100)) {
     const answer = await fetch(base + path, request);
     const json = await answer.json();

@@ -8,6 +8,7 @@ import { MARKUP, agree, api, base, key, open, page, press, see, sell, signIn, vi
 import { exactlyOnceTests } from "./exactly-once.js";
 import { failureTests } from "./failures.js";
 import { assertCountsAreUnknown, healthTests } from "./health.js";
+import { onCallTests } from "./on-call.js";
 import { sumTests } from "./sums.js";
 import { trueWordsTests } from "./true-words.js";
 
@@ -156,6 +157,7 @@ exactlyOnceTests();
 trueWordsTests();
 sumTests();
 failureTests();
+onCallTests();
 
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");

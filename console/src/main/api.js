@@ -41,6 +41,9 @@ export function signOut() {
   location.reload();
 }
 
+/** Opens another node's console with this key. Browsers never send the fragment. @param {string} address */
+export const moveTo = (address) => location.assign(`${address}/#key=${sessionStorage.getItem(KEY_ITEM)}`);
+
 /** A template tag that escapes what is put into a path. @type {(parts: TemplateStringsArray, ...values: string[]) => string} */
 export const url = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));
 

@@ -11,8 +11,8 @@ const WIDTH = 600;
 const HEIGHT = 100;
 const MIN_SPAN_MS = 60_000;
 
-/** A longer gap between two readings isn't drawn over: nobody was looking. */
-const MAX_GAP_MS = 8000;
+/** A longer gap between two readings isn't drawn over: nothing was recorded. */
+const MAX_GAP_MS = 15_000;
 
 /** The lowest round number that isn't below the value. @param {number} value */
 function ceiling(value) {

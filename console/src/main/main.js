@@ -3,10 +3,11 @@
 /** @import { Child } from "./dom.js" */
 /** @import { IconName } from "./icons.js" */
 /** @import { Place } from "./types.js" */
-import { Problem, session, signOut } from "./api.js";
+import { Problem, moveTo, session, signOut } from "./api.js";
 import { form, h, patch } from "./dom.js";
 import { sentence, words } from "./format.js";
 import { icon } from "./icons.js";
+import { auditPage } from "./pages/audit.js";
 import { chargebacksPage } from "./pages/chargebacks.js";
 import { checkoutPage } from "./pages/checkout.js";
 import { checkoutsPage } from "./pages/checkouts.js";
@@ -21,7 +22,7 @@ import { sandboxPage } from "./pages/sandbox.js";
 import { placeOf } from "./pages/search.js";
 import { sellerPage, sellersPage } from "./pages/sellers.js";
 import { button, empty, notice } from "./parts.js";
-import { takePulse } from "./pulse.js";
+import { consoles, takePulse } from "./pulse.js";
 import { requireSession } from "./sign-in.js";
 import { CHANGED, toasts } from "./toasts.js";
 
@@ -29,6 +30,7 @@ import { CHANGED, toasts } from "./toasts.js";
 
 const PULSE_MS = 2000;
 const STALE_MS = 5000;
+const SLOW_NODE = "the node that serves this page is slow to answer";
 const MAX_HOVER_DELAYS = 4;
 
 await requireSession();
@@ -42,6 +44,7 @@ const allPages = [
   { name: "chargebacks", everyMs: 5000, show: chargebacksPage },
   { name: "ledger", everyMs: 3000, show: ledgerPage },
   { name: "reconciliation", everyMs: 5000, show: reconciliationPage },
+  { name: "audit", everyMs: 10_000, show: auditPage },
   { name: "cluster", everyMs: 2000, show: clusterPage },
 ];
 if (session.scope === "admin") {
@@ -79,7 +82,13 @@ function locate() {
 /** @param {unknown} failure */
 function showTrouble(failure) {
   const title = content.hasChildNodes() ? "This page is out of date" : "This page can't be shown";
-  patch(trouble, h("div", {}, h("div.stale", {}, notice("bad", title, sentence(failure)))));
+  const isSilent = failure === SLOW_NODE || (failure instanceof Problem && failure.status === 0);
+  const others = consoles.filter(({ node }) => isSilent && node !== session.node).slice(0, 2);
+  const moves = others.map(({ node, url }) => button(`Go on at ${node}`, () => moveTo(url)));
+  patch(
+    trouble,
+    h("div", {}, h("div.stale", {}, notice("bad", title, sentence(failure), h("div.actions", {}, moves)))),
+  );
 }
 
 async function refresh() {
@@ -90,10 +99,7 @@ async function refresh() {
     return;
   }
   // A node that hangs would otherwise leave the page looking fresh until the request times out.
-  const watch = setTimeout(
-    () => mine === turn && content.hasChildNodes() && showTrouble("the node that serves this page is slow to answer"),
-    STALE_MS,
-  );
+  const watch = setTimeout(() => mine === turn && content.hasChildNodes() && showTrouble(SLOW_NODE), STALE_MS);
   try {
     const shown = await page?.show({ id: decodeURIComponent(id), query });
     if (mine === turn) {

@@ -3,7 +3,7 @@
 /** @import { Child } from "./dom.js" */
 /** @import { Amount, Paged, Tone } from "./types.js" */
 import { search, url } from "./api.js";
-import { h } from "./dom.js";
+import { form, h } from "./dom.js";
 import { codeOf, money, words } from "./format.js";
 import { icon } from "./icons.js";
 
@@ -119,6 +119,19 @@ export function here(changes) {
   Object.entries(changes).forEach(([name, value]) => (value ? parameters.set(name, value) : parameters.delete(name)));
   return `${path}?${parameters}`;
 }
+
+/** A form that puts its fields into the page's address. @type {(names: string[], ...fields: Child[]) => Element} */
+export const filters = (names, ...fields) =>
+  form(
+    "filters",
+    (field) => (location.hash = here({ ...Object.fromEntries(names.map((each) => [each, field(each)])), after: "" })),
+    ...fields,
+    h("button.button", {}, "Filter"),
+  );
+
+/** @type {(label: string, name: string, value: string | null, type?: string) => Element} */
+export const filterField = (label, name, value, type = "text") =>
+  h("label.field", {}, label, h("input", { name, type, value: value ?? "", autocomplete: "off" }));
 
 /** @type {(page: Paged, query: URLSearchParams, summary?: string, cursor?: string) => Element} */
 export const pager = (page, query, summary, cursor = "after") =>

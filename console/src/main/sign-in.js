@@ -13,7 +13,7 @@ function explain(failure) {
   forgetKey();
   return status === 401
     ? "This cluster doesn't know that key."
-    : "A checkout or metrics key can't open the console. Use a support, read-only, finance or admin key.";
+    : "A checkout, export or metrics key can't open the console. Use a support, read-only, finance or admin key.";
 }
 
 /** `tpay up` prints a link with the key in its fragment, which browsers never send. */

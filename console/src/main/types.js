@@ -22,6 +22,7 @@
  */
 
 /** @typedef {{p50: number, p99: number}} Latency */
+/** @typedef {{health: string, open_calls: number, unknown_outcomes: number, calls_per_s: number, failed_per_s: number, latency_ms?: Latency}} GatewayFigures */
 /** @typedef {{status: number, cause: string, per_s: number}} Refusal */
 
 /**
@@ -30,9 +31,11 @@
  * @property {"balanced" | "unbalanced" | "unknown"} books
  * @property {string[]} paused
  * @property {{nodes: number, silent_nodes: string[], impaired_nodes: number, failing_checks: string[], shards: number, leaderless_shards: number, replicas_behind: number}} cluster
- * @property {{open: number, accepted_per_s: number, finished_per_s: Record<string, number>}} checkouts
+ * @property {{open: number, accepted_per_s: number, finished_per_s: Record<string, number>, finish_ms?: Latency}} checkouts
  * @property {{per_s: number, refused_per_s: number, submit_ms?: Latency, read_ms?: Latency, refusals: Refusal[]}} requests
- * @property {{health: string, open_calls: number, calls_per_s: number, failed_per_s: number, latency_ms?: Latency}} gateway
+ * @property {GatewayFigures} gateway all of them together
+ * @property {(GatewayFigures & {name: string, state: string})[]} gateways
+ * @property {{lag_ms: number, cut_age_ms?: number}} [archive]
  * @property {{count: number, oldest_ms: number}} unknown_outcomes
  * @property {{entries: number, lag_ms: number}} outbox
  */

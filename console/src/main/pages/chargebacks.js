@@ -7,17 +7,31 @@ import { call, get, search, url } from "../api.js";
 import { ask } from "../dialog.js";
 import { h } from "../dom.js";
 import { money, time, words } from "../format.js";
-import { button, checkoutLink, code, empty, heading, pager, quiet, sum, table } from "../parts.js";
+import {
+  button,
+  checkoutLink,
+  code,
+  empty,
+  filterField,
+  filters,
+  heading,
+  pager,
+  quiet,
+  sum,
+  table,
+} from "../parts.js";
 import { nameOf, partyLink, shareFields, sharesIn } from "../shares.js";
 
 /** @type {Record<string, string>} */
 const NAMES = {
+  chargeback: "Chargeback",
   chargeback_reversal: "Dispute won",
   payout_return: "Payout returned",
   payout_failure: "Payout failed",
   capture_failure: "Capture failed",
   refund_failure: "Refund failed",
   fee: "Gateway's fee",
+  bank_transfer: "Bank transfer",
 };
 
 /** @param {LateFact} fact */
@@ -54,12 +68,31 @@ function allocate(chargeback) {
 
 /** @param {Place} place */
 export async function chargebacksPage({ query }) {
+  const [type, seller] = [query.get("type"), query.get("seller")];
   /** @type {Paged & {late_facts: LateFact[]}} */
-  const page = await get(`/v1/late-facts${search({ order: "newest", limit: "25", after: query.get("after") })}`);
+  const page = await get(
+    `/v1/late-facts${search({ order: "newest", type, seller, limit: "25", after: query.get("after") })}`,
+  );
   return [
     heading(
       "Chargebacks",
       "With returned payouts, late failures and fees: all that the gateway did by itself, newest first.",
+    ),
+    filters(
+      ["type", "seller"],
+      h(
+        "label.field",
+        {},
+        "What",
+        h(
+          "select",
+          { name: "type" },
+          Object.entries({ "": "Everything", ...NAMES }).map(([value, label]) =>
+            h("option", { value, selected: value === type }, label),
+          ),
+        ),
+      ),
+      filterField("Seller", "seller", seller),
     ),
     table(
       page.late_facts,
@@ -71,7 +104,9 @@ export async function chargebacksPage({ query }) {
         ["Booked (UTC)", (each) => quiet(time(each.booked_at)), "number"],
         ["Cost", (each) => each.type === "chargeback" && may("finance") && button("Take over", () => allocate(each))],
       ],
-      empty("Nothing has come back", "Each is booked by itself as soon as the gateway tells of it."),
+      type || seller
+        ? empty("Nothing matches", page.next ? "The next page looks further back." : "Try another filter.")
+        : empty("Nothing has come back", "Each is booked by itself as soon as the gateway tells of it."),
     ),
     pager(page, query),
   ];

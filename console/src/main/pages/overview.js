@@ -1,12 +1,14 @@
-/** @import { Overview } from "../types.js" */
+/** @import { Series } from "../chart.js" */
+/** @import { Latency, Overview, Refusal } from "../types.js" */
 import { get, session } from "../api.js";
 import { chart } from "../chart.js";
 import { h } from "../dom.js";
 import { capital, clock, count, duration, plural, rate, words } from "../format.js";
 import { badge, figure, heading, notice, quiet, section, table, toneOf } from "../parts.js";
-import { takePulse } from "../pulse.js";
+import { history, takePulse } from "../pulse.js";
 
 const SLOW_OUTBOX_MS = 5000;
+const SLOW_ARCHIVE_MS = 5000;
 const NAMES_SHOWN = 5;
 
 /** Counting the stuck goes through every open call, so it is done less often than the rest, and never waited for. */
@@ -59,8 +61,14 @@ function gatewayNote({ health, calls_per_s, failed_per_s, open_calls }) {
 /** @type {(href: string, label: string) => Element} */
 const link = (href, label) => h("a.button", { href }, label);
 
+/** A retired one's account may be closed. @param {Overview["gateways"][number]} gateway */
+const isInUse = ({ state }) => ["active", "draining"].includes(state);
+
+/** @param {Overview["gateways"][number]} gateway */
+const isAiling = (gateway) => isInUse(gateway) && ["degraded", "down"].includes(gateway.health);
+
 /** What needs attention, worst first. @param {Overview} now */
-export function warnings({ books, cluster, gateway, paused, unknown_outcomes }) {
+export function warnings({ archive, books, cluster, gateways, paused }) {
   const silent = cluster.silent_nodes;
   const names = silent.slice(0, NAMES_SHOWN).join(", ") + (silent.length > NAMES_SHOWN ? " and others" : "");
   const map = () => link("#/cluster", "See the cluster");
@@ -88,12 +96,24 @@ export function warnings({ books, cluster, gateway, paused, unknown_outcomes }) 
         cluster.failing_checks.length > 0 && `The checks that fail: ${cluster.failing_checks.join(", ")}.`,
         map(),
       ),
-    (gateway.health === "degraded" || gateway.health === "down") &&
+    ...gateways
+      .filter(isAiling)
+      .map(({ name, health, unknown_outcomes }) =>
+        notice(
+          toneOf(health),
+          `${gateways.length > 1 ? `The gateway ${name}` : "The card gateway"} is ${health}`,
+          gateways.length > 1 && unknown_outcomes === 0
+            ? "Orders that have another gateway go there."
+            : `${plural(unknown_outcomes, "call")} with an unknown outcome will be retried until the answer is definite.`,
+          link("#/checkouts?show=stuck", "See stuck checkouts"),
+        ),
+      ),
+    archive &&
+      archive.lag_ms > SLOW_ARCHIVE_MS &&
       notice(
-        toneOf(gateway.health),
-        `The card gateway is ${gateway.health}`,
-        `${plural(unknown_outcomes.count, "call")} with an unknown outcome will be retried until the answer is definite.`,
-        link("#/checkouts?show=stuck", "See stuck checkouts"),
+        "warn",
+        `The archive is ${duration(archive.lag_ms)} behind`,
+        "Its store is slow or out of reach. Run tpay archive status.",
       ),
     paused.length > 0 && notice("warn", `New ${paused.join(" and ")} are paused`, "Work that was accepted goes on."),
   ];
@@ -107,9 +127,11 @@ const isAllLed = ({ cluster }) => cluster.leaderless_shards === 0;
 
 /** @param {Overview} now */
 function figures(now) {
-  const { books, checkouts, cluster, gateway, outbox, unknown_outcomes: unknown } = now;
+  const { books, checkouts, cluster, gateway, gateways, outbox, unknown_outcomes: unknown } = now;
   const serving = cluster.nodes - cluster.silent_nodes.length - cluster.impaired_nodes;
   const isWhole = isAllLed(now);
+  const inUse = gateways.filter(isInUse);
+  const ailing = gateways.filter(isAiling);
   const unled = "A shard has no leader";
   const bookNotes = {
     balanced: "Debits equal credits",
@@ -120,7 +142,14 @@ function figures(now) {
     "div.figures",
     {},
     figure("Books", words(books), bookNotes[books], toneOf(books)),
-    figure("Card gateway", words(gateway.health), gatewayNote(gateway), toneOf(gateway.health)),
+    gateways.length > 1
+      ? figure(
+          "Gateways",
+          `${inUse.length - ailing.length} of ${inUse.length}`,
+          ailing.map(({ name, health }) => `${name} is ${health}`).join(", ") || "All are well",
+          ailing.length ? "warn" : "good",
+        )
+      : figure("Card gateway", words(gateway.health), gatewayNote(gateway), toneOf(gateway.health)),
     figure(
       "Open checkouts",
       atLeast(checkouts.open, isWhole),
@@ -139,6 +168,15 @@ function figures(now) {
       isWhole || outbox.entries ? `${atLeast(outbox.entries, isWhole)} to post` : unled,
       outbox.lag_ms > SLOW_OUTBOX_MS || !isWhole ? "warn" : "plain",
     ),
+    now.archive &&
+      figure(
+        "Archive lag",
+        duration(now.archive.lag_ms),
+        now.archive.cut_age_ms === undefined
+          ? "Of the oldest entry"
+          : `A restore loses ${duration(now.archive.cut_age_ms)}`,
+        now.archive.lag_ms > SLOW_ARCHIVE_MS ? "warn" : "plain",
+      ),
     figure(
       "Nodes",
       `${count(serving)} of ${count(cluster.nodes)}`,
@@ -180,26 +218,63 @@ export const requestChart = () =>
     { name: "Refused", tone: "bad", value: (each) => each.requests.refused_per_s },
   ]);
 
-const charts = () =>
+/** @type {(title: string, times: (overview: Overview) => Latency | undefined) => Element} */
+const timeChart = (title, times) =>
+  chart(title, duration, [
+    { name: "Median", tone: "busy", value: (each) => times(each)?.p50 },
+    { name: "99th percentile", tone: "plain", value: (each) => times(each)?.p99 },
+  ]);
+
+/** @param {Overview} now */
+const charts = ({ archive }) =>
   h(
     "div.charts",
     {},
     checkoutChart(),
-    chart("Time to save a checkout", duration, [
-      { name: "Median", tone: "busy", value: (each) => each.requests.submit_ms?.p50 },
-      { name: "99th percentile", tone: "plain", value: (each) => each.requests.submit_ms?.p99 },
-    ]),
+    timeChart("Time to save a checkout", (each) => each.requests.submit_ms),
+    timeChart("Time to finish a checkout", (each) => each.checkouts.finish_ms),
     requestChart(),
+    backlogChart(),
+    chart("Trouble in the cluster", count, [
+      { name: "Silent nodes", tone: "warn", value: (each) => each.cluster.silent_nodes.length },
+      { name: "Unled shards", tone: "bad", value: (each) => each.cluster.leaderless_shards },
+    ]),
     chart("Gateway calls a second", rate, [
       { name: "All", tone: "busy", value: (each) => each.gateway.calls_per_s },
       { name: "Failed", tone: "bad", value: (each) => each.gateway.failed_per_s },
     ]),
-    chart("Gateway latency", duration, [
-      { name: "Median", tone: "busy", value: (each) => each.gateway.latency_ms?.p50 },
-      { name: "99th percentile", tone: "plain", value: (each) => each.gateway.latency_ms?.p99 },
+    timeChart("Gateway latency", (each) => each.gateway.latency_ms),
+    chart("Lag", duration, [
+      { name: "Outbox", tone: "busy", value: (each) => (isAllLed(each) ? each.outbox.lag_ms : undefined) },
+      ...(archive ? [ARCHIVE_LAG] : []),
     ]),
-    backlogChart(),
   );
+
+/** @type {Series} */
+const ARCHIVE_LAG = { name: "Archive", tone: "plain", value: (each) => each.archive?.lag_ms };
+
+/** @param {Overview["gateways"]} gateways */
+const gatewayTable = (gateways) =>
+  table(gateways, [
+    ["Gateway", (each) => [h("strong", {}, each.name), h("div.quiet", {}, words(each.state))]],
+    ["Health", (each) => isInUse(each) && badge(each.health), "wide"],
+    ["Calls a second", (each) => rate(each.calls_per_s), "number"],
+    ["Failed", (each) => rate(each.failed_per_s), "number"],
+    ["Open calls", (each) => count(each.open_calls), "number"],
+    ["99th percentile", (each) => (each.latency_ms ? duration(each.latency_ms.p99) : "–"), "number"],
+  ]);
+
+/** Each cause that the history has, the latest first. */
+function pastRefusals() {
+  /** @type {Map<string, Refusal & {at: string}>} */
+  const byCause = new Map();
+  for (const { at, requests } of history) {
+    for (const each of requests.refusals) {
+      byCause.set(each.cause, { ...each, at, per_s: Math.max(each.per_s, byCause.get(each.cause)?.per_s ?? 0) });
+    }
+  }
+  return [...byCause.values()].toSorted((one, other) => other.at.localeCompare(one.at) || other.per_s - one.per_s);
+}
 
 export async function overviewPage() {
   countStuck();
@@ -210,7 +285,7 @@ export async function overviewPage() {
   return [
     heading(
       "Overview",
-      `The whole of cluster ${session.cluster}, over the last few seconds.`,
+      `The whole of cluster ${session.cluster}, now and over the last half hour.`,
       h("span.live", {}, `${clock(now.at)} UTC`),
     ),
     h(
@@ -227,18 +302,20 @@ export async function overviewPage() {
         ),
     ),
     figures(now),
-    charts(),
+    now.gateways.length > 1 && section("Gateways", null, gatewayTable(now.gateways)),
+    charts(now),
     section(
       "Refusals",
       null,
       table(
-        refusals.toSorted((one, other) => other.per_s - one.per_s),
+        pastRefusals(),
         [
           ["Status", (each) => badge(String(each.status), "plain")],
           ["Cause", (each) => capital(each.cause), "wide"],
-          ["A second", (each) => rate(each.per_s), "number"],
+          ["Most in a second", (each) => rate(each.per_s), "number"],
+          ["Last seen", (each) => (each.at === now.at ? "Now" : clock(each.at)), "number"],
         ],
-        h("p", {}, quiet("No request was refused in the last few seconds.")),
+        h("p", {}, quiet("No request was refused in this time.")),
       ),
     ),
   ];

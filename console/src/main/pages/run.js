@@ -1,4 +1,4 @@
-// One payout run: how far it has got, why it waits, and whom it didn't pay.
+// One payout run: how far it has got, why it waits, and whom it paid and didn't.
 
 /** @import { Paged, Place, Run, Tally, Tone } from "../types.js" */
 import { may } from "../actions.js";
@@ -54,12 +54,13 @@ const cancel = ({ id }) =>
 
 /** @param {Place} place */
 export async function runPage({ id, query }) {
-  /** @type {[Promise<Run>, Promise<Paged & {unpaid: {seller: string, reason: string, amount: number}[]}>]} */
+  /** @type {[Promise<Run>, Promise<Paged & {unpaid: {seller: string, reason: string, amount: number}[]}>, Promise<Paged & {payouts: {id: string, seller: string, amount: number, status: string, gateway: string}[]}>]} */
   const reads = [
     get(url`/v1/payout-runs/${id}`),
     get(url`/v1/payout-runs/${id}/unpaid` + search({ limit: "25", after: query.get("after") })),
+    get(url`/v1/payout-runs/${id}/payouts` + search({ limit: "25", after: query.get("payouts_after") })),
   ];
-  const [run, page, paused, holds] = await Promise.all([...reads, readPaused(), readHolds()]);
+  const [run, page, made, paused, holds] = await Promise.all([...reads, readPaused(), readHolds()]);
   const { currency } = run;
   /** @type {(label: string, tally: Tally | undefined, tone: Tone) => Element} */
   const total = (label, { count = 0, amount = 0 } = { count: 0, amount: 0 }, tone) =>
@@ -116,6 +117,21 @@ export async function runPage({ id, query }) {
         ),
       ),
       pager(page, query),
+    ),
+    section(
+      "Payouts",
+      null,
+      table(
+        made.payouts,
+        [
+          ["Amount", (each) => sum(each.amount, currency), "number"],
+          ["Status", (each) => badge(each.status)],
+          ["Seller", (each) => sellerLink(each.seller, currency)],
+          ["Gateway", (each) => quiet(each.gateway), "wide"],
+        ],
+        h("p", {}, quiet(made.more ? "None among these. The next page goes on." : "No payout is listed.")),
+      ),
+      pager(made, query, undefined, "payouts_after"),
     ),
   ];
 }

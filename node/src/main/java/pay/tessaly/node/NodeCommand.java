@@ -123,6 +123,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         server.node().meterProcessBy(() -> system.getProcessCpuTime() / 1000);
         warmUp(server.node());
         server.node().start();
+        server.overviews().start(options.consoleUrl(http, httpTls != null));
         Scheduling.lowerCompilersOnceWarm();
         LOG.info(
                 "node {} serves clients at {} and nodes at {}, on {} cores",

@@ -166,6 +166,14 @@ final class NodeOptions {
                 accessLog);
     }
 
+    /** A node that serves on every address is found at its advertised host. */
+    String consoleUrl(InetSocketAddress bound, boolean hasTls) {
+        String where = bound.getAddress().isAnyLocalAddress()
+                ? address().replaceFirst("[0-9]+$", Integer.toString(bound.getPort()))
+                : http;
+        return (hasTls ? "https://" : "http://") + where;
+    }
+
     private String address() {
         return advertise == null ? peerAddress("--listen", listen) : peerAddress("--advertise", advertise);
     }

@@ -8,6 +8,7 @@ import pay.tessaly.api.access.KeyRoutes;
 import pay.tessaly.api.backup.BackupRoutes;
 import pay.tessaly.api.backup.RestoreRoutes;
 import pay.tessaly.api.console.ConsoleRoutes;
+import pay.tessaly.api.console.OverviewHistory;
 import pay.tessaly.api.events.EventFeed;
 import pay.tessaly.api.events.WebhookRoutes;
 import pay.tessaly.api.finance.AccountSearch;
@@ -46,7 +47,12 @@ final class Routes {
     private Routes() {}
 
     static List<Route> of(
-            ServerConfig config, Node node, NodeMeters meters, NodeGateways gateways, List<Route> sandbox) {
+            ServerConfig config,
+            Node node,
+            NodeMeters meters,
+            NodeGateways gateways,
+            OverviewHistory overviews,
+            List<Route> sandbox) {
         ResentPayments resent = new ResentPayments(gateways::on);
         List<Route> routes = new ArrayList<>(PaymentRoutes.all(resent));
         routes.addAll(LegRoutes.ALL);
@@ -75,7 +81,7 @@ final class Routes {
         routes.add(JournalExport.route());
         routes.addAll(new NodeRoutes(node, meters).routes());
         routes.addAll(new ClusterRoutes(node).routes());
-        routes.addAll(ConsoleRoutes.of(node, meters, sandbox));
+        routes.addAll(ConsoleRoutes.of(node, overviews, sandbox));
         routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
         routes.addAll(BreakRoutes.ALL);
         routes.addAll(AllocationRoutes.ALL);

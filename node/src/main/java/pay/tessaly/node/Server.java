@@ -6,6 +6,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import pay.tessaly.api.Api;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.console.OverviewHistory;
 import pay.tessaly.api.operations.LossPause;
 import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.base.FeatureLevel;
@@ -43,6 +44,7 @@ public final class Server {
     private final Semaphore verifying = new Semaphore(1);
 
     private final NodeMeters meters;
+    private final OverviewHistory overviews;
     private final Node node;
 
     private final Api api;
@@ -75,7 +77,9 @@ public final class Server {
                         node.settingsReach(),
                         config.node().lossConsent())
                 .start();
-        routes = Routes.of(config, node, meters, gateways, sandbox);
+        meters.reactors().getFirst().watch(new ArchiveMeters(node, host.loops().getFirst())::addTo);
+        overviews = new OverviewHistory(node, meters);
+        routes = Routes.of(config, node, meters, gateways, overviews, sandbox);
         api = new Api(node, config.adminKey(), routes);
     }
 
@@ -116,6 +120,10 @@ public final class Server {
     /** Whether a call of a shard that it has handed over is still under way. If it stops now, that call is left in doubt. */
     public boolean awaitsGateway() {
         return lastAnswers.get() > 0;
+    }
+
+    public OverviewHistory overviews() {
+        return overviews;
     }
 
     public NodeMeters meters() {

@@ -34,7 +34,7 @@ final class Assets {
             once.js refunded.js legs.js download.js holds.js amounts.js toasts.js shares.js
             pages/overview.js pages/checkouts.js pages/checkout.js pages/timeline.js pages/sellers.js pages/payouts.js
             pages/ledger.js pages/reconciliation.js pages/cluster.js pages/sandbox.js pages/pending.js
-            pages/summary.js pages/gateways.js
+            pages/summary.js pages/audit.js pages/gateways.js
             pages/refunds.js pages/search.js pages/run.js pages/breaks.js pages/statement.js pages/chargebacks.js
             """.strip().split("\\s+")).toList();
 

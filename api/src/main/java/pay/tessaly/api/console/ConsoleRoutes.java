@@ -12,7 +12,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
@@ -27,11 +26,12 @@ public final class ConsoleRoutes {
     private ConsoleRoutes() {}
 
     /** @param sandbox empty unless {@code tpay up} started this node */
-    public static List<Route> of(Node node, NodeMeters meters, List<Route> sandbox) {
+    public static List<Route> of(Node node, OverviewHistory overviews, List<Route> sandbox) {
         PaymentLists lists = new PaymentLists(node);
         List<Route> routes = new ArrayList<>(List.of(
                 new Route("GET", "/v1/session", Access.READ, exchange -> session(exchange, node, !sandbox.isEmpty())),
-                new Route("GET", "/v1/overview", Access.READ, new Overview(node, meters)::serve),
+                new Route("GET", "/v1/overview", Access.READ, overviews.present()::serve),
+                Route.searching("/v1/overview/history", overviews::serve),
                 new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck),
                 new Route("GET", "/v1/stuck-transfers", Access.READ, lists::stuckTransfers),
                 Route.searching("/v1/recent-checkouts", lists::recent),

@@ -83,14 +83,20 @@ final class Overview {
     }
 
     private void gather() {
-        checkBooks(books -> scatterGather.ask(rates, _ -> {}, result -> {
-            var view = new OverviewView(
-                    reactor.loop().wallMs(), reactor.view().newest(), result.answered(), result.answer(), books);
-            latest = new Response(200, Headers.JSON, Json.object(view::write));
+        checkBooks(books -> gather(books, json -> {
+            latest = new Response(200, Headers.JSON, json);
             latestAtMs = reactor.loop().nowMs();
             waiting.forEach(exchange -> answer(exchange, latest));
             waiting.clear();
         }));
+    }
+
+    void gather(Books books, Consumer<byte[]> then) {
+        scatterGather.ask(rates, _ -> {}, result -> {
+            var view = new OverviewView(
+                    reactor.loop().wallMs(), reactor.view().newest(), result.answered(), result.answer(), books);
+            then.accept(Json.object(view::write));
+        });
     }
 
     private static void answer(Exchange exchange, Response response) {

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.metrics.Metric;
@@ -40,7 +42,17 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
         object(json, "cluster", () -> cluster(json));
         object(json, "checkouts", () -> checkouts(json));
         object(json, "requests", () -> requests(json));
-        object(json, "gateway", () -> gateway(json));
+        object(json, "gateway", () -> gateway(json, false));
+        GatewayRoster roster = GatewayRoster.of(placement);
+        Json.objects(json, "gateways", roster.all(), each -> {
+            json.writeStringProperty("name", each.name()).writeStringProperty("state", Json.name(each.state()));
+            Readings own = roster.count() == 1 ? readings : readings.withLabel("gateway", each.name());
+            new OverviewView(wallMs, placement, answered, own, books)
+                    .gateway(json, roster.count() > 1 && own.total(Metric.GATEWAY_UNHEALTHY) > 0);
+        });
+        if (!readings.series(Metric.ARCHIVE_ON).isEmpty()) {
+            object(json, "archive", () -> archive(json));
+        }
         object(
                 json,
                 "unknown_outcomes",
@@ -51,6 +63,13 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                 "outbox",
                 () -> json.writeNumberProperty("entries", readings.total(Metric.OUTBOX_ENTRIES))
                         .writeNumberProperty("lag_ms", readings.total(Metric.OUTBOX_LAG)));
+    }
+
+    private void archive(JsonBuffer json) {
+        json.writeNumberProperty("lag_ms", readings.total(Metric.ARCHIVE_LAG));
+        if (!readings.series(Metric.ARCHIVE_CUT_AGE).isEmpty()) {
+            json.writeNumberProperty("cut_age_ms", readings.total(Metric.ARCHIVE_CUT_AGE));
+        }
     }
 
     private void cluster(JsonBuffer json) {
@@ -85,6 +104,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                                 labels -> isCheckout("PUT", labels)
                                         && labels.getLast().startsWith("2")));
         rates(json, "finished_per_s", Metric.CHECKOUTS);
+        latency(json, "finish_ms", Metric.CHECKOUT_DURATION, _ -> true);
     }
 
     private void requests(JsonBuffer json) {
@@ -102,11 +122,13 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
                         .writeNumberProperty("per_s", perSecond(each.getValue()[0])));
     }
 
-    private void gateway(JsonBuffer json) {
+    /** @param isPassedOver it then gets no calls that could fail */
+    private void gateway(JsonBuffer json, boolean isPassedOver) {
         double calls = rate(Metric.GATEWAY_CALLS, _ -> true);
         double failed = rate(Metric.GATEWAY_CALLS, labels -> FAILED_CALLS.contains(labels.getFirst()));
-        json.writeStringProperty("health", health(calls, failed))
+        json.writeStringProperty("health", isPassedOver ? "down" : health(calls, failed))
                 .writeNumberProperty("open_calls", readings.total(Metric.OPEN_GATEWAY_CALLS))
+                .writeNumberProperty("unknown_outcomes", readings.total(Metric.UNKNOWN_OUTCOMES))
                 .writeNumberProperty("calls_per_s", calls)
                 .writeNumberProperty("failed_per_s", failed);
         rates(json, "results_per_s", Metric.GATEWAY_CALLS);
@@ -131,7 +153,10 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
         readings.series(metric).entrySet().stream()
                 .filter(each -> wanted.test(each.getKey()))
                 .map(Map.Entry::getValue)
-                .findFirst()
+                .reduce((one, other) -> IntStream.range(0, one.length)
+                        .mapToLong(cell -> one[cell] + other[cell])
+                        .toArray())
+                .filter(cells -> Arrays.stream(cells).anyMatch(cell -> cell > 0))
                 .ifPresent(cells -> object(
                         json,
                         name,

@@ -6,9 +6,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.Node;
-import pay.tessaly.cluster.archive.upload.Uplink;
-import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.Exposition;
 import pay.tessaly.engine.metrics.Metric;
@@ -52,25 +49,7 @@ public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
     }
 
     private void measure(Exchange exchange, Consumer<Readings> then) {
-        meters.read(
-                exchange.reactor(),
-                readings -> exchange.run(() -> {
-                    addArchive(exchange.reactor().loop(), readings);
-                    then.accept(readings);
-                }));
-    }
-
-    private void addArchive(Loop loop, Readings readings) {
-        if (node.view().hasPlacement() && Tiering.isUsed(node.view().newest())) {
-            readings.add(Metric.HISTORY_FETCHES, node.segments().succeeded(), "succeeded");
-            readings.add(Metric.HISTORY_FETCHES, node.segments().failed(), "failed");
-        }
-        Uplink uplink = node.archive().uplink(loop);
-        if (uplink != null) {
-            readings.add(Metric.ARCHIVE_ON, uplink.setting().stage().protects() ? 1 : 0);
-            readings.add(Metric.ARCHIVE_LAG, uplink.lagMs(loop.nowMs()));
-            node.archive().cutAgeMs(loop.nowMs()).ifPresent(ageMs -> readings.add(Metric.ARCHIVE_CUT_AGE, ageMs));
-        }
+        meters.read(exchange.reactor(), readings -> exchange.run(() -> then.accept(readings)));
     }
 
     private void describe(Exchange exchange, Readings readings) {

@@ -53,6 +53,7 @@ public final class BreakRoutes {
                             Break::read,
                             Break::number,
                             Break::foundAtMs,
+                            _ -> true,
                             (shown, json) -> view(shown, GatewayRoster.of(exchange.placement()), json))
                     .answer(exchange);
             return;

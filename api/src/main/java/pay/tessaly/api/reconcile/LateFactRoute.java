@@ -1,5 +1,8 @@
 package pay.tessaly.api.reconcile;
 
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.GatewayJson;
@@ -26,8 +29,12 @@ public final class LateFactRoute {
                             LateFact::read,
                             LateFact::number,
                             LateFact::bookedAtMs,
+                            filter(exchange),
                             (fact, json) -> view(fact, GatewayRoster.of(exchange.placement()), json))
                     .answer(exchange);
+        } else if (exchange.target().parameter("type") != null
+                || exchange.target().parameter("seller") != null) {
+            throw Problem.invalid("order", "must be newest, to filter by type or seller");
         } else {
             requireCursor(
                     exchange,
@@ -40,6 +47,21 @@ public final class LateFactRoute {
                                     (fact, json) -> view(fact, GatewayRoster.of(exchange.placement()), json))
                             .answer(exchange));
         }
+    }
+
+    private static Predicate<LateFact> filter(Exchange exchange) {
+        String type = exchange.target().parameter("type");
+        String seller = exchange.target().parameter("seller");
+        List<String> types = Stream.of(Movement.Type.values())
+                .filter(each -> !each.isUnknown() && (each.isLateFact() || each.isFailure()))
+                .map(Json::name)
+                .toList();
+        if (type != null && !types.contains(type)) {
+            throw Problem.invalid("type", "must be one of " + String.join(", ", types));
+        }
+        return fact ->
+                (type == null || type.equals(Json.name(fact.booked().movement().type())))
+                        && (seller == null || seller.equals(fact.booked().seller()));
     }
 
     /** Goes on unless {@code after} is a fact that a restore has lost, whose number may now lie past unread ones. */

@@ -8,6 +8,7 @@ import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -34,9 +35,15 @@ record NewestFirst<T>(
         Function<Decoder, T> reader,
         ToIntFunction<T> number,
         ToLongFunction<T> timeMs,
+        Predicate<T> isWanted,
         BiConsumer<T, JsonBuffer> view) {
     /** Every shard that has any is asked for a whole page. */
     private static final int MAX_LIMIT = 100;
+
+    /** With a filter, each round reads so many more, and a page goes out as it is after so many rounds. */
+    private static final int ROUND_ITEMS = 500;
+
+    private static final int MAX_ROUNDS = 20;
 
     private static final int UNREAD = 0;
     private static final int EXHAUSTED = 1;
@@ -66,52 +73,64 @@ record NewestFirst<T>(
                     before[shard] = top.isEmpty() ? EXHAUSTED : number.applyAsInt(top.getFirst()) + 1L;
                 }
             }
-            readPage(all, before, limit);
+            readOn(all, before, limit, new ArrayList<>(), 1);
         });
     }
 
-    private void readPage(AllShards all, long[] before, int limit) {
+    private void readOn(AllShards all, long[] before, int limit, List<T> page, int round) {
+        int most = round == 1 ? limit : ROUND_ITEMS;
         Exchange exchange = all.exchange();
         List<Integer> asked = IntStream.range(0, before.length)
                 .filter(shard -> before[shard] > EXHAUSTED)
                 .boxed()
                 .toList();
         if (asked.isEmpty()) {
-            show(exchange, List.of(), before, limit);
+            show(exchange, page, "");
             return;
         }
         exchange.readApart(
                 asked.stream().map(all.list()::get).toList(),
                 each -> all.checked(
-                        query.apply(Math.clamp(before[asked.get(each)], EXHAUSTED, Integer.MAX_VALUE), limit + 1)),
-                answers -> show(
-                        exchange,
-                        IntStream.range(0, asked.size())
-                                .mapToObj(each -> new Source<>(
-                                        asked.get(each),
-                                        new ArrayDeque<>(answers.get(each).list(reader))))
-                                .filter(source -> !source.items.isEmpty())
-                                .toList(),
-                        before,
-                        limit));
+                        query.apply(Math.clamp(before[asked.get(each)], EXHAUSTED, Integer.MAX_VALUE), most + 1)),
+                answers -> {
+                    List<Source<T>> sources = IntStream.range(0, asked.size())
+                            .mapToObj(each -> new Source<>(
+                                    asked.get(each),
+                                    new ArrayDeque<>(answers.get(each).list(reader))))
+                            .filter(source -> !source.items.isEmpty())
+                            .toList();
+                    boolean hasMore = merge(sources, before, most, limit, page);
+                    if (hasMore && page.size() < limit && round < MAX_ROUNDS) {
+                        readOn(all, before, limit, page, round + 1);
+                    } else {
+                        show(exchange, page, hasMore ? new Cursor(0, before).text(exchange.placement()) : "");
+                    }
+                });
     }
 
-    private void show(Exchange exchange, List<Source<T>> sources, long[] before, int limit) {
+    /** Looks at the newest {@code most}, of which no source can lack any. Returns whether some are left. */
+    private boolean merge(List<Source<T>> sources, long[] before, int most, int limit, List<T> page) {
         var unread = new PriorityQueue<Source<T>>(
                 Comparator.comparingLong(source -> -timeMs.applyAsLong(source.items.getFirst())));
         unread.addAll(sources);
-        List<T> page = new ArrayList<>();
-        while (page.size() < limit && !unread.isEmpty()) {
+        for (int left = most; left > 0 && page.size() < limit && !unread.isEmpty(); left--) {
             Source<T> source = unread.remove();
-            page.add(source.items.removeFirst());
-            before[source.shard] = number.applyAsInt(page.getLast());
+            T item = source.items.removeFirst();
+            before[source.shard] = number.applyAsInt(item);
+            if (isWanted.test(item)) {
+                page.add(item);
+            }
             if (!source.items.isEmpty()) {
                 unread.add(source);
             }
         }
+        return !unread.isEmpty();
+    }
+
+    private void show(Exchange exchange, List<T> page, String next) {
         exchange.json(200, json -> {
             Json.objects(json, name, page, each -> view.accept(each, json));
-            Json.optional(json, "next", unread.isEmpty() ? "" : new Cursor(0, before).text(exchange.placement()));
+            Json.optional(json, "next", next);
         });
     }
 }

@@ -3,6 +3,10 @@ calls:
     operationId: getOverview
     summary: The whole cluster's rates, latencies and health
     answers: {200: Overview}
+  GET /v1/overview/history:
+    operationId: getOverviewHistory
+    summary: An overview for every ten seconds of the last half hour
+    answers: {200: OverviewHistory}
   GET /v1/stuck-checkouts:
     operationId: listStuckCheckouts
     summary: The checkouts that have waited longest, and for what
@@ -211,6 +215,25 @@ schemas:
       gateway: {$ref: GatewayOverview}
       unknown_outcomes: {$ref: UnknownOutcomes}
       outbox: {$ref: Outbox}
+      gateways: {type: array, items: {$ref: GatewayOverview}}
+      archive: {$ref: ArchiveOverview}
+  ArchiveOverview:
+    type: object
+    properties:
+      lag_ms: {$ref: Count}
+      cut_age_ms: {$ref: Count}
+  OverviewHistory:
+    type: object
+    required: [overviews, consoles]
+    properties:
+      overviews: {type: array, items: {$ref: Overview}, description: Oldest first. Their `books` are `unknown`.}
+      consoles: {type: array, items: {$ref: ConsoleAddress}}
+  ConsoleAddress:
+    type: object
+    required: [node, url]
+    properties:
+      node: {$ref: Id}
+      url: {type: string}
   ClusterOverview:
     type: object
     properties:
@@ -226,6 +249,7 @@ schemas:
     properties:
       open: {$ref: Count}
       accepted_per_s: {type: number}
+      finish_ms: {$ref: Latency}
       finished_per_s: {type: object, additionalProperties: {type: number}}
   RequestsOverview:
     type: object
@@ -244,6 +268,9 @@ schemas:
   GatewayOverview:
     type: object
     properties:
+      name: {$ref: Id}
+      state: {$ref: GatewayState}
+      unknown_outcomes: {$ref: Count}
       health: {type: string, enum: [idle, healthy, degraded, down]}
       open_calls: {$ref: Count}
       calls_per_s: {type: number}

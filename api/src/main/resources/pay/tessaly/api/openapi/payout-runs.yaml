@@ -20,6 +20,12 @@ calls:
     description: A page may be short or empty though there is more.
     query: [after, limit]
     answers: {200: UnpaidPage}
+  GET /v1/payout-runs/{id}/payouts:
+    operationId: listRunPayouts
+    summary: The payouts that a run has made
+    description: A page may be short or empty though there is more. A seller's parts stay on one page, even beyond the limit.
+    query: [after, limit]
+    answers: {200: PayoutPage}
   GET /v1/payout-run-preview:
     operationId: previewPayoutRun
     summary: What a run would pay now

@@ -27,6 +27,8 @@ calls:
     query: [after, limit]
     parameters:
       - {name: order, in: query, description: "`oldest` goes shard by shard. `newest` merges the shards by time, at most 100 a page.", schema: {type: string, enum: [oldest, newest]}}
+      - {name: type, in: query, description: 'Only this type, such as `chargeback`. It needs `order=newest`, and a page may be short though there is a next.', schema: {type: string}}
+      - {name: seller, in: query, description: "Only this seller's, likewise.", schema: {$ref: Id}}
     answers: {200: LateFactPage}
 
 schemas:

@@ -59,7 +59,8 @@ public enum Metric {
             Type.AGE, "How long the oldest entry has waited for the archive's store, or the store has been silent."),
     GATEWAY_UNHEALTHY(Type.SHARED, "1 while this node passes over a gateway that isn't retired.", "gateway"),
     GATEWAY_FAILOVERS(Type.COUNTER, "Authorizations in doubt that left this gateway for another.", "gateway"),
-    HISTORY_FETCHES(Type.COUNTER, "Reads of old history from the archive's store.", "result");
+    HISTORY_FETCHES(Type.COUNTER, "Reads of old history from the archive's store.", "result"),
+    CHECKOUT_DURATION(Type.TIMES, "Time from admission to completion, of one automatic checkout in 16.");
 
     static final List<Metric> ALL = List.of(values());
 

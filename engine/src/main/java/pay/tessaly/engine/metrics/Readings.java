@@ -47,6 +47,18 @@ public final class Readings implements Encodable {
         return growth;
     }
 
+    /** Only the series in which this label has this value. */
+    public Readings withLabel(String label, String value) {
+        Readings some = new Readings();
+        values.forEach((metric, series) -> series.forEach((labels, cells) -> {
+            int place = metric.labels().indexOf(label);
+            if (place >= 0 && place < labels.size() && labels.get(place).equals(value)) {
+                some.add(metric, labels, cells);
+            }
+        }));
+        return some;
+    }
+
     /** Drops the metrics that a node of this level can't read, since they are sent by their number. */
     public Readings keepKnownAt(FeatureLevel level) {
         if (!level.atLeast(FeatureLevel.V0_5)) {

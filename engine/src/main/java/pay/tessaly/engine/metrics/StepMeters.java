@@ -29,6 +29,7 @@ public final class StepMeters {
 
     private final Map<Step, Times> steps = new EnumMap<>(Step.class);
     private final Map<String, Commits> commits = new LinkedHashMap<>();
+    private final Times lives = new Times();
     private final Times posts = new Times();
 
     public Commits commits(String shardKind) {
@@ -43,6 +44,10 @@ public final class StepMeters {
         steps.computeIfAbsent(step, _ -> new Times()).add(durationMs);
     }
 
+    void completed(long durationMs) {
+        lives.add(durationMs);
+    }
+
     void addTo(Readings readings) {
         steps.forEach(
                 (step, times) -> readings.add(Metric.CHECKOUT_STEP_DURATION, List.of(Json.name(step)), times.cells));
@@ -50,6 +55,7 @@ public final class StepMeters {
             readings.add(Metric.COMMIT_WAIT_DURATION, List.of(kind), times.waits.cells);
             readings.add(Metric.COMMIT_DURATION, List.of(kind), times.rounds.cells);
         });
+        readings.add(Metric.CHECKOUT_DURATION, List.of(), lives.cells);
         readings.add(Metric.LEDGER_POST_DURATION, List.of(), posts.cells);
     }
 }

@@ -10,7 +10,7 @@ import pay.tessaly.money.checkout.Checkout;
 public final class StepSampler {
     private static final int ONE_IN = 16;
 
-    private record Running(Step step, long sinceMs) {}
+    private record Running(Step step, long sinceMs, long admittedMs) {}
 
     private final StepMeters meters;
     private final LongSupplier clockMs;
@@ -28,7 +28,7 @@ public final class StepSampler {
 
     public void admitted(String id) {
         if (isSampled(id)) {
-            running.put(id, new Running(Step.ADMISSION, clockMs.getAsLong()));
+            running.put(id, new Running(Step.ADMISSION, clockMs.getAsLong(), clockMs.getAsLong()));
         }
     }
 
@@ -48,7 +48,10 @@ public final class StepSampler {
             case AUTHORIZING -> running.put(id, advance(before, Step.AUTHORIZATION));
             case CAPTURING -> running.put(id, advance(before, Step.CAPTURE));
             case POSTING -> running.put(id, advance(before, Step.OUTBOX));
-            case COMPLETED -> meters.took(before.step, clockMs.getAsLong() - before.sinceMs);
+            case COMPLETED -> {
+                meters.took(before.step, clockMs.getAsLong() - before.sinceMs);
+                meters.completed(clockMs.getAsLong() - before.admittedMs);
+            }
             case HELD, RELEASING, UNDOING, COMPENSATED -> {}
         }
     }
@@ -59,6 +62,6 @@ public final class StepSampler {
         }
         long nowMs = clockMs.getAsLong();
         meters.took(before.step, nowMs - before.sinceMs);
-        return new Running(next, nowMs);
+        return new Running(next, nowMs, before.admittedMs);
     }
 }

@@ -20,7 +20,11 @@ public record AccountPage(List<Row> found, int nextRow) implements Encodable {
     /** A step runs on the shard's reactor, in one go. */
     private static final int MAX_STEP_ACCOUNTS = 8000;
 
-    public record Row(String seller, String currency, Totals totals) {}
+    public record Row(String seller, String currency, Totals totals) {
+        public static Row read(Decoder in) {
+            return new Row(in.text(), in.text(), Totals.ofSeller().load(in));
+        }
+    }
 
     static AccountPage search(List<SellerAccounts> accounts, LedgerQuery.Accounts query) {
         List<Row> found = new ArrayList<>();
@@ -45,9 +49,6 @@ public record AccountPage(List<Row> found, int nextRow) implements Encodable {
     }
 
     public static AccountPage read(Decoder in) {
-        return new AccountPage(
-                in.list(from ->
-                        new Row(from.text(), from.text(), Totals.ofSeller().load(from))),
-                in.count());
+        return new AccountPage(in.list(Row::read), in.count());
     }
 }

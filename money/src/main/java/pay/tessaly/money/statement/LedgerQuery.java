@@ -65,6 +65,9 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives what {@link Sweeps#preview} does. */
     record RunPreview(int row, Terms terms) implements LedgerQuery {}
 
+    /** Gives what {@link RunPayouts#search} does. Since V0_5. */
+    record PayoutsOfRun(String run, String currency, int row, int limit) implements LedgerQuery {}
+
     default Reply answer(Ledger ledger) {
         Journal journal = ledger.journal();
         return switch (this) {
@@ -98,6 +101,7 @@ public sealed interface LedgerQuery extends Encodable {
             }
             case PendingLegs(String seller, Positions from, int limit) ->
                 ledger.pending().pageOf(seller, from, limit);
+            case PayoutsOfRun query -> Reply.of(RunPayouts.search(ledger, query));
             case Accounts query ->
                 Reply.of(AccountPage.search(journal.balances().inOrderOpened(), query));
             case RunPreview(int row, Terms terms) ->
@@ -133,6 +137,8 @@ public sealed interface LedgerQuery extends Encodable {
             case TotalsAtEndOf(long day) -> out.number(5).number(day);
             case Period(long fromMs, long toMs, long position) ->
                 out.number(60).number(fromMs).number(toMs).number(position);
+            case PayoutsOfRun(String run, String currency, int row, int limit) ->
+                out.number(61).text(run).text(currency).number(row).number(limit);
             case ClosedBefore() -> out.number(10);
             case FundsOf(String checkout, String seller) ->
                 out.number(30).text(checkout).text(seller);
@@ -163,6 +169,7 @@ public sealed interface LedgerQuery extends Encodable {
             case 31 -> new PendingLegs(in.text(), Positions.read(in), in.count());
             case 32 -> new Accounts(in.text(), in.flag(), in.count(), in.count());
             case 33 -> new RunPreview(in.count(), Terms.read(in));
+            case 61 -> new PayoutsOfRun(in.text(), in.text(), in.count(), in.count());
             case 60 -> new Period(in.number(), in.number(), in.number());
             default -> throw MalformedException.unknown("ledger query", tag);
         };

@@ -71,8 +71,16 @@ public final class Warehouse implements Scenario {
         }
 
         List<JsonNode> readToEnd() {
-            events.addAll(Trade.readAll(world, target, cursor, "events"));
-            return events;
+            long untilMs = time.nowMs() + 60_000;
+            while (true) {
+                JsonNode page = world.client().get(target + cursor);
+                page.path("events").forEach(events::add);
+                if (!page.path("more").asBoolean()) {
+                    return events;
+                }
+                Violation.unless(time.nowMs() < untilMs, "%s never ends", target);
+                cursor = page.path("next").asString();
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -89,14 +90,17 @@ public final class TwoGateways implements Scenario {
                 "the books don't agree with the gateways: %s",
                 status);
         for (int place = 0; place < 2; place++) {
-            long held = world.gateways().get(place).operations().stream()
-                    .filter(made ->
-                            made.status() == OperationStatus.SUCCEEDED && made.type() != OperationType.AUTHORIZATION)
-                    .mapToLong(made -> made.type() == OperationType.CAPTURE ? made.amount() : -made.amount())
-                    .sum();
+            Map<OperationType, Long> sums = world.gateways().get(place).operations().stream()
+                    .filter(made -> made.status() == OperationStatus.SUCCEEDED)
+                    .collect(Collectors.toMap(OperationRecord::type, OperationRecord::amount, Long::sum));
             JsonNode account =
                     world.client().get("/v1/accounts/gateway:gateway-" + (place + 1) + ":clearing?currency=USD");
-            Violation.unless(account.path("balance").asLong() == -held, "the gateway holds %d: %s", held, account);
+            Violation.unless(
+                    account.path("debits").asLong() == sums.getOrDefault(OperationType.CAPTURE, 0L)
+                            && account.path("credits").asLong() == sums.getOrDefault(OperationType.PAYOUT, 0L),
+                    "the gateway has made %s: %s",
+                    sums,
+                    account);
         }
     }
 
