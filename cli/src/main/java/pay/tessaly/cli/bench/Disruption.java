@@ -31,7 +31,7 @@ final class Disruption implements Instrument {
     enum Kind {
         CRASH(80),
         FREEZE(55),
-        RESTARTS(160);
+        RESTARTS(180);
 
         private final int endS;
 
