@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import pay.tessaly.cluster.placement.Shard;
@@ -192,7 +193,9 @@ public final class GateStories implements Scenario {
         time.passMs(3000);
         String payout = world.gateway().operations().getLast().id();
         long before = historyOf(ShardKinds.CHECKOUT);
-        fillStore();
+        // The callback's own commit is stored first. The store is full for the next, which books the failure.
+        AtomicInteger writes = new AtomicInteger();
+        makeRoom = world.store().refuseWrites(name -> name.contains("/log/") && writes.incrementAndGet() > 1);
         world.gateway().control("POST", "/sim/failures", "{\"operation\": \"" + payout + "\"}");
         requireHeld("a late failure's notice", () -> historyOf(ShardKinds.CHECKOUT) > before);
     }
