@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +20,6 @@ public final class PackedMap {
     private static final int ROOMY_BYTES = 8 << 20;
 
     private static final int MIN_SLOTS = 64;
-    private static final int CACHE_LINE_BYTES = 64;
-    private static final int USUAL_RECORD_BYTES = 256;
 
     /** A record is its key's hash or {@link #DEAD}, the length of the rest, and then the key, the rank and the value. */
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -32,7 +29,6 @@ public final class PackedMap {
     /** Each is 0, or has a hash above an offset. A key is in the first slot from its home on, with no free one between. */
     private long[] slots = new long[MIN_SLOTS];
 
-    private final int[] expected = new int[64];
     private int size;
     private Encoder arena = new Encoder();
     private int compactAtBytes = MIN_COMPACT_BYTES;
@@ -42,10 +38,6 @@ public final class PackedMap {
 
     /** Where the last key is, or would go. */
     private int lastSlot;
-
-    /** Nothing reads it. It keeps the compiler from dropping the loads of {@link #prefetch}. */
-    @SuppressWarnings("UnusedVariable")
-    private long fetched;
 
     public record Entry(String key, Decoder value) {}
 
@@ -116,7 +108,7 @@ public final class PackedMap {
         if (key != lastKey) {
             lastKey = key;
             lastText = Text.of(key);
-            lastHash = hashOf(lastText);
+            lastHash = (int) ByteHash.of(lastText, 0) | 1;
             int slot = homeOf(lastHash);
             while (slots[slot] != 0 && !hasLastKey(slots[slot])) {
                 slot = (slot + 1) & (slots.length - 1);
@@ -124,47 +116,6 @@ public final class PackedMap {
             lastSlot = slot;
         }
         return lastSlot;
-    }
-
-    private static int hashOf(Text key) {
-        return (int) ByteHash.of(key, 0) | 1;
-    }
-
-    /**
-     * Brings the slots and records of the keys in these items into the processor's cache. Loads that don't depend on each other
-     * wait for memory together.
-     *
-     * @param items each behind its length
-     */
-    public void prefetch(Decoder items, Function<Decoder, Text> keyOf) {
-        while (size > 0 && items.remaining() > 0) {
-            int count = 0;
-            while (count < expected.length && items.remaining() > 0) {
-                expected[count++] = hashOf(keyOf.apply(items.nested()));
-            }
-            fetched += fetch(count);
-        }
-    }
-
-    private long fetch(int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += slots[homeOf(expected[i])];
-        }
-        for (int i = 0; i < count; i++) {
-            int slot = homeOf(expected[i]);
-            while (slots[slot] != 0 && (int) (slots[slot] >> Integer.SIZE) != expected[i]) {
-                slot = (slot + 1) & (slots.length - 1);
-            }
-            expected[i] = (int) slots[slot];
-        }
-        byte[] records = arena.array();
-        for (int i = 0; i < count; i++) {
-            for (int at = 0; at < USUAL_RECORD_BYTES; at += CACHE_LINE_BYTES) {
-                sum += records[Math.min(expected[i] + at, records.length - 1)];
-            }
-        }
-        return sum;
     }
 
     private int homeOf(int hash) {

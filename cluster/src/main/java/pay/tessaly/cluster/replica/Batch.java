@@ -77,7 +77,6 @@ public final class Batch {
     private static void applyEach(byte[] sealed, StateMachine stateMachine, @Nullable Batch own) {
         Decoder in = new Decoder(sealed);
         long timeMs = in.number();
-        stateMachine.prefetch(in.fork());
         Encoder result = new Encoder();
         for (int i = 0; in.remaining() > 0; i++) {
             Consumer<Answer> reply = own == null ? null : own.replies.get(i);

@@ -21,9 +21,6 @@ public interface StateMachine extends Encodable {
     /** @param result where to write the answer, if someone is waiting for it here */
     void apply(Decoder command, long timeMs, @Nullable Encoder result);
 
-    /** These are about to be applied, each behind its length. It may fetch from memory what they need, and changes nothing. */
-    default void prefetch(Decoder commands) {}
-
     void load(Decoder image);
 
     /** So that a quiet shard pays little for what its ticks do. */

@@ -48,11 +48,6 @@ public final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public void prefetch(Decoder commands) {
-        state.prefetch(commands);
-    }
-
-    @Override
     public void tick() {
         if (state.level().atLeast(FeatureLevel.V0_5)) {
             keyAges.refresh();

@@ -452,18 +452,6 @@ public sealed interface CheckoutCommand extends Command {
         return in.skipIf(CAPTURED) ? Captured.readUnchecked(in) : read(in);
     }
 
-    /** The checkout that one of the three usual commands is about. It is empty for anything else in the log. */
-    static Text usualSubject(Decoder in) {
-        if (in.skipIf(START)) {
-            return TaggedFields.skipIfAny(in).slice();
-        }
-        if (in.skipIf(SETTLE)) {
-            in.count();
-            return in.slice();
-        }
-        return in.skipIf(CAPTURED) ? in.slice() : Text.EMPTY;
-    }
-
     /** Fails on all that is malformed, so that applying it can't. */
     static CheckoutCommand read(Decoder in) {
         int tag = in.count();

@@ -136,11 +136,6 @@ public final class Orchestrator implements SagaStateMachine, Part {
         };
     }
 
-    @Override
-    public void prefetch(Decoder commands) {
-        checkouts.prefetch(commands, CheckoutCommand::usualSubject);
-    }
-
     Context context(long nowMs, Effects effects) {
         return new Context(nowMs, outbox, effects, clawbacks, level, restoration.count());
     }

@@ -16,9 +16,6 @@ public interface Part extends Encodable {
     /** @param command what follows the tag */
     Reply apply(Decoder command, long nowMs, Effects effects);
 
-    /** Only the sagas are shown a batch's commands before they are applied, each behind its length. It changes nothing. */
-    default void prefetch(Decoder commands) {}
-
     /** Fills an empty part from its section. */
     void load(Decoder section);
 

@@ -64,11 +64,6 @@ public final class ShardState implements Encodable {
         return reply;
     }
 
-    /** See {@link Part#prefetch}. */
-    public void prefetch(Decoder commands) {
-        requireNonNull(byTag.get(PartTag.SAGAS)).prefetch(commands);
-    }
-
     /** What has no name was done by the cluster itself, as a run's payouts are. */
     private void audit(Act act, long nowMs) {
         if (level.atLeast(PartTag.AUDIT.since()) && !act.requester().key().isEmpty()) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.PackedMap;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.base.Text;
 
 /**
  * The sagas of one kind on one shard: busy ones in memory, idle and final ones in the history. On a shard with many open, those
@@ -57,11 +55,6 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     public ParkedSagas parked() {
         return parked;
-    }
-
-    /** See {@link PackedMap#prefetch}. */
-    public void prefetch(Decoder commands, Function<Decoder, Text> keyOf) {
-        packed.prefetch(commands, keyOf);
     }
 
     public @Nullable S find(String key) {
