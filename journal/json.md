@@ -62,5 +62,4 @@ The reader keeps Jackson's limits of 500 levels and 1,000 digits, and reads UTF-
 
 ## What is left
 
-At 1 ns a byte, the API's JSON would take 2.2 us. A view still decodes its checkout into objects and strings, and then encodes those again. No method in that stage now takes over 2 us of a plain sale,
-so the next step is a view that reads the binary form, for every checkout. `JsonWriter` only fits the buffer to Jackson's interface, which about 40 classes name, and can go once they name the buffer.
+At 1 ns a byte, the API's JSON would take 2.2 us. At this point a view still decoded its checkout into objects and strings, and encoded those again. [Checkouts as views](checkout-views.md) ended that.

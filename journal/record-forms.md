@@ -10,7 +10,7 @@ already ensure that a reader knows what it gets. A schema compiler was the other
 
 | Record | At level 0.5 | Why |
 | --- | --- | --- |
-| Checkout | A new form: state first, then the key, the tagged fields, the order and the steps | It had to save bytes to pay for the key, and its flags came after the steps, where they could change nothing before them |
+| Checkout | A new form: state first, then the key, the tagged fields, the order and the steps. [Its layout changed a little](checkout-views.md) before the release | It had to save bytes to pay for the key, and its flags came after the steps, where they could change nothing before them |
 | Order | One more flag, for a block at its end | It was already bytes that are copied and decoded on demand |
 | Entry, refund, payout, commands | The released form, behind a block if any field is set | A second form of an entry would have saved 2 bytes, for a second codec |
 
