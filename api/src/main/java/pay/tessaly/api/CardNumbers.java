@@ -139,7 +139,9 @@ final class CardNumbers {
             char next = characters[i];
             int sort = next < ASCII_SORTS.length ? ASCII_SORTS[next] : sortOf(text.codePointAt(i));
             escapeEnd = next == '%' || next == '\\' ? i + "%2C".length() : escapeEnd;
-            digits = i >= escapeEnd && sort == LETTER ? 0 : digits + (sort & DIGIT);
+            // A mask, since no processor can foresee whether a UUID's next character is a letter.
+            int kept = i >= escapeEnd ? sort / LETTER - 1 : -1;
+            digits = (digits + (sort & DIGIT)) & kept;
         }
         return digits >= MIN_DIGITS;
     }

@@ -36,12 +36,15 @@ class DocsTest {
                 }
             }
         }
-        Matcher named = Pattern.compile("`([A-Z][a-z]\\w*)(?:\\.(\\w+))?`").matcher(Files.readString(Path.of("../docs/one-checkout.md")));
+        Matcher named = Pattern.compile("`([A-Z][a-z]\\w*)(?:\\.(\\w+))?`")
+                .matcher(Files.readString(Path.of("../docs/one-checkout.md")));
         assertThat(named.results()
-                .filter(name -> name.group(2) == null
-                        ? !sources.containsKey(name.group(1) + ".java") && types.indexOf("record " + name.group(1) + '(') < 0
-                        : !sources.getOrDefault(name.group(1) + ".java", "").contains(' ' + name.group(2) + '('))
-                .map(MatchResult::group))
+                        .filter(name -> name.group(2) == null
+                                ? !sources.containsKey(name.group(1) + ".java")
+                                        && types.indexOf("record " + name.group(1) + '(') < 0
+                                : !sources.getOrDefault(name.group(1) + ".java", "")
+                                        .contains(' ' + name.group(2) + '('))
+                        .map(MatchResult::group))
                 .isEmpty();
     }
 }
