@@ -12,6 +12,9 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +35,10 @@ public final class Scheduling {
     /** A node that starts under load can't keep up until it is compiled, which takes this long on half a core. */
     private static final long WARM_UP_S = 30;
 
+    /** The JVM's rule. With more, some CPUs are left without one. */
+    private static final int MOST_CPUS_WITH_A_COLLECTOR_EACH = 8;
+
+    private static final long CPU_SET_BYTES = 128;
     private static final int PRIO_PROCESS = 0;
     private static final long SHORTEST_SLICE_NS = 100_000;
 
@@ -86,15 +93,59 @@ public final class Scheduling {
 
     private static void lowerCompilers() {
         FunctionDescriptor setPriority = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT);
+        for (int id : threadsNamed(" CompilerThre")) {
+            Libc.call("setpriority", setPriority, PRIO_PROCESS, id, COMPILER_NICE);
+        }
+    }
+
+    /**
+     * Gives each of the collector's threads a CPU of its own, on a node that has one thread for each CPU. Busy as those are,
+     * Linux often wakes two on the same one, and the pause is then twice as long. The JVM starts some only when it first collects.
+     */
+    public static void spreadCollectors() {
+        pinCollectors();
+        CompletableFuture.delayedExecutor(WARM_UP_S, TimeUnit.SECONDS).execute(Scheduling::pinCollectors);
+    }
+
+    private static void pinCollectors() {
+        FunctionDescriptor affinity = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, ADDRESS);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(CPU_SET_BYTES, Long.BYTES);
+            Libc.call("sched_getaffinity", affinity, 0, CPU_SET_BYTES, mask);
+            int[] cpus = BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
+            if (cpus.length > MOST_CPUS_WITH_A_COLLECTOR_EACH
+                    || cpus.length != Runtime.getRuntime().availableProcessors()) {
+                return;
+            }
+            int next = 0;
+            for (int id : threadsNamed("GC Thread#")) {
+                int cpu = cpus[next++ % cpus.length];
+                mask.fill((byte) 0).setAtIndex(JAVA_LONG, cpu / Long.SIZE, 1L << (cpu % Long.SIZE));
+                Libc.call("sched_setaffinity", affinity, id, CPU_SET_BYTES, mask);
+            }
+        }
+    }
+
+    private static List<Integer> threadsNamed(String part) {
+        List<Integer> ids = new ArrayList<>();
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
-                if (Files.readString(thread.resolve("comm")).contains(" CompilerThre")) {
-                    int id = Integer.parseInt(String.valueOf(thread.getFileName()));
-                    Libc.call("setpriority", setPriority, PRIO_PROCESS, id, COMPILER_NICE);
+                if (nameOf(thread).contains(part)) {
+                    ids.add(Integer.parseInt(String.valueOf(thread.getFileName())));
                 }
             }
         } catch (IOException | DirectoryIteratorException failure) {
-            LOG.warn("the compiler keeps its usual priority: {}", failure.toString());
+            LOG.warn("the JVM's own threads are scheduled as usual: {}", failure.toString());
+        }
+        return ids;
+    }
+
+    /** Empty if it has just ended. */
+    private static String nameOf(Path thread) {
+        try {
+            return Files.readString(thread.resolve("comm"));
+        } catch (IOException _) {
+            return "";
         }
     }
 }
