@@ -85,10 +85,7 @@ function showTrouble(failure) {
   const isSilent = failure === SLOW_NODE || (failure instanceof Problem && failure.status === 0);
   const others = consoles.filter(({ node }) => isSilent && node !== session.node).slice(0, 2);
   const moves = others.map(({ node, url }) => button(`Go on at ${node}`, () => moveTo(url)));
-  patch(
-    trouble,
-    h("div", {}, h("div.stale", {}, notice("bad", title, sentence(failure), h("div.actions", {}, moves)))),
-  );
+  patch(trouble, h("div", {}, h("div.stale", {}, notice("bad", title, sentence(failure), moves))));
 }
 
 async function refresh() {

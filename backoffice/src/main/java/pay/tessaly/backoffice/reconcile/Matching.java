@@ -3,6 +3,7 @@ package pay.tessaly.backoffice.reconcile;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -240,6 +241,10 @@ final class Matching {
         long[] madeByMs = cursors.stream()
                 .mapToLong(cursor -> (records.isFull() ? cursor.completeMs : cursor.judgedMs) - FEED_GRACE_MS)
                 .toArray();
+        if (!books.level().atLeast(FeatureLevel.V0_4)) {
+            // Any feed's row may then match a record.
+            Arrays.fill(madeByMs, Arrays.stream(madeByMs).min().orElseThrow());
+        }
         for (Booked own : records.takeMadeBy(madeByMs, MAX_FINDINGS - found.size())) {
             found.add(new Difference(
                     Difference.Cause.MISSING_AT_GATEWAY,

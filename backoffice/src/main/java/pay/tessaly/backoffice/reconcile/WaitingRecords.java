@@ -155,10 +155,12 @@ final class WaitingRecords {
         }
     }
 
-    /** A key is the fingerprint plus the gateway's place. */
+    /** A key from before V0_4 doesn't tell the gateway, so the record is read. */
     private void noteGateway(long key, long position) {
         if (!gatewayByKey.containsKey(key)) {
-            gatewayByKey.put(key, key - operation(key, position).movement().fingerprint());
+            Booked own = operation(key, position);
+            gatewayByKey.put(
+                    key, own.owner().isEmpty() ? key - own.movement().fingerprint() : own.place(keys.founded()));
         }
     }
 
