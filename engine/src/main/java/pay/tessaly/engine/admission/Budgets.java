@@ -77,7 +77,7 @@ public final class Budgets implements Topic<CallCounts> {
                 int rank = loop.random().nextInt(Math.max(1, members().size()));
                 loop.schedule(STAGGER_MS * (Integer.SIZE - Integer.numberOfLeadingZeros(rank)), () -> {
                     if (budget.isOwnerless(loop.nowMs())) {
-                        keeper = new Ratekeeper(budget.lease());
+                        keeper = new Ratekeeper(budget.lease(), declared.apply(place));
                         heardMostMs = loop.nowMs();
                         run(keeper, budget.lease(), Long.MIN_VALUE);
                     }

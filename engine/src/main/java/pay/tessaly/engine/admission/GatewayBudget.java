@@ -24,6 +24,9 @@ public final class GatewayBudget {
     /** What a lane may have open, however few it takes. */
     private static final int MIN_OPEN_CALLS = 4;
 
+    /** How much of a rate may be saved up. Checkouts save a second of their share, since a refused shopper doesn't ask again. */
+    private static final double BURST_S = 0.05;
+
     private static final long DRAIN_MS = 5;
 
     /** A node that needs an owner, and has heard of none for this long, becomes it. */
@@ -34,11 +37,12 @@ public final class GatewayBudget {
     private final GatewayBacklog backlog = new GatewayBacklog();
     private final CallQueue queue = new CallQueue();
     private final Crowd crowd = new Crowd();
-    private final TokenBucket tokens = new TokenBucket();
+    private final TokenBucket tokens = new TokenBucket(BURST_S);
     private final List<TokenBucket> laneTokens =
-            Priority.ALL.stream().map(_ -> new TokenBucket()).toList();
-    private final List<TokenBucket> shareTokens =
-            Arrays.stream(Work.values()).map(_ -> new TokenBucket()).toList();
+            Priority.ALL.stream().map(_ -> new TokenBucket(BURST_S)).toList();
+    private final List<TokenBucket> shareTokens = Arrays.stream(Work.values())
+            .map(work -> new TokenBucket(work == Work.CHECKOUT ? 1 : BURST_S))
+            .toList();
     private Lease lease;
     private CallCounts unreported = new CallCounts();
     private CallCounts reported = new CallCounts();
@@ -94,7 +98,8 @@ public final class GatewayBudget {
         }
     }
 
-    private void spend(Priority lane, long requests) {
+    /** A negative number gives turns back. */
+    public synchronized void spend(Priority lane, long requests) {
         tokens.take((double) requests);
         laneTokens.get(lane.ordinal()).take((double) requests);
     }
@@ -113,7 +118,10 @@ public final class GatewayBudget {
         unreported.add(counts);
         Priority.ALL.forEach(lane -> spend(lane, counts.get(Count.OUT_OF_TURN, lane)));
         publish();
-        if (isOwnerless(nowMs) && (counts.sum(Count.REFUSED, Priority.ALL) > 0 || lease.limitsAny())) {
+        if (isOwnerless(nowMs)
+                && (counts.sum(Count.REFUSED, Priority.ALL) > 0
+                        || lease.limitsAny()
+                        || declared.get().limitsAny())) {
             findOwner.run();
         }
     }

@@ -36,6 +36,10 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total)
             return new Limit(Math.min(perS, other.perS), Math.min(capacityPerS, other.capacityPerS));
         }
 
+        Limit below(Limit other) {
+            return perS < other.perS ? this : declared(0);
+        }
+
         boolean isOn() {
             return Double.isFinite(perS);
         }

@@ -46,6 +46,10 @@ public enum Priority {
         return kind == OperationRef.Kind.PAYOUT ? PAYOUT_POLL : POLL;
     }
 
+    public boolean isOfSale() {
+        return this == CAPTURE || this == AUTHORIZATION;
+    }
+
     public boolean isTransfer() {
         return this == VOID || this == REFUND || this == PAYOUT;
     }

@@ -124,7 +124,7 @@ final class RateController {
                 + (isTest || !round.isOfMost ? 1.5 : 3) * deviation;
         double harmless = Double.isFinite(perS) ? 0 : OVERLOAD_SHARE * judged + 3 * deviation;
         if (round.refused > 0 && (refused > Math.max(tolerated, harmless) || takesNothing)) {
-            isDown = takesNothing;
+            isDown = takesNothing && 1000 * taken / sampleMs < MIN_PER_S;
             cut(isTest && !takesNothing && refused / judged > lastShare / 3, strayShare, round.isOfMost);
         } else if (sampleMs >= LONGEST_SAMPLE_MS) {
             isSampling = false;

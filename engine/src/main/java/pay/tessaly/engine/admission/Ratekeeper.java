@@ -45,9 +45,13 @@ final class Ratekeeper {
     private final RateController whole;
     private final List<Lane> lanes;
 
-    Ratekeeper(Lease last) {
-        whole = new RateController(last.whole().perS(), last.whole().capacityPerS(), RateController.MIN_PER_S);
-        lanes = last.lanes().stream().map(Lane::new).toList();
+    /** It goes on from an earlier owner's lease, except where that only had a declared rate, which may change. */
+    Ratekeeper(Lease last, Lease declared) {
+        Limit learned = last.whole().below(declared.whole());
+        whole = new RateController(learned.perS(), learned.capacityPerS(), RateController.MIN_PER_S);
+        lanes = Priority.ALL.stream()
+                .map(lane -> new Lane(last.of(lane).below(declared.of(lane))))
+                .toList();
     }
 
     Lease next(CallCounts total, int nodes, long elapsedMs, Lease declared) {
@@ -62,7 +66,7 @@ final class Ratekeeper {
         Limit[] limits = new Limit[lanes.size()];
         for (Priority each : Priority.ALL) {
             Lane lane = lanes.get(each.ordinal());
-            if (!Priority.SALES.contains(each)) {
+            if (!each.isOfSale()) {
                 long sent = total.get(SENT, each);
                 long own = total.get(REFUSED, each);
                 lane.rate.observe(

@@ -2,10 +2,13 @@ package pay.tessaly.engine.admission;
 
 /** A bucket whose rate may change. It can go into debt, so that a request larger than its depth still gets its turn. */
 final class TokenBucket {
-    private static final double DEPTH_S = 0.05;
-
+    private final double depthS;
     private double tokens = Double.POSITIVE_INFINITY;
     private double perS;
+
+    TokenBucket(double depthS) {
+        this.depthS = depthS;
+    }
 
     /** @param newPerS infinite for no limit */
     void setRate(double newPerS) {
@@ -14,7 +17,7 @@ final class TokenBucket {
     }
 
     void refill(long elapsedMs) {
-        tokens = Double.isInfinite(perS) ? perS : Math.min(1 + perS * DEPTH_S, tokens + perS * elapsedMs / 1000);
+        tokens = Double.isInfinite(perS) ? perS : Math.min(1 + perS * depthS, tokens + perS * elapsedMs / 1000);
     }
 
     boolean hasToken() {

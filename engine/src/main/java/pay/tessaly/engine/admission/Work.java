@@ -2,7 +2,8 @@ package pay.tessaly.engine.admission;
 
 /** A kind of work that asks to be admitted. The less it matters, the shorter the gateway's queue at which it has to wait outside. */
 public enum Work {
-    CHECKOUT(Priority.AUTHORIZATION, 2, 0),
+    /** Its share is for while authorizations wait behind captures that were taken before the limit was known. */
+    CHECKOUT(Priority.AUTHORIZATION, 2, 0.25),
     /** A capture of a hold can be repeated later, and a shopper can't wait. */
     CAPTURE(Priority.CAPTURE, 1, 0.25),
     CANCEL(Priority.VOID, 2, 0.1),

@@ -43,6 +43,11 @@ public final class GatewayScheduler {
     /** A call that is still refused at this age counts as overdue. */
     private static final long OVERDUE_MS = 3000;
 
+    /** Once their refusals are this far ahead of twice their other answers, authorizations and captures are spread out, since a limit takes a second to come. */
+    private static final int FLOOD_REFUSALS = 8;
+
+    private static final long FLOOD_SPREAD_MS = 4000;
+
     private final Loop loop;
     private final Gateway gateway;
     private final int place;
@@ -58,6 +63,7 @@ public final class GatewayScheduler {
     private boolean reportDue;
     private long safeWindowMs;
     private int open;
+    private int excessRefusals;
     private int failingUndoings;
     private long authorized;
     private long declined;
@@ -158,15 +164,20 @@ public final class GatewayScheduler {
         return Priority.of(inFlightCall.kind);
     }
 
-    /** A crowd's captures can queue for half a minute, and there is no time for that twice. */
     void enqueue(InFlightCall inFlightCall) {
         Priority lane = priorityOf(inFlightCall);
-        sendInTurn(
-                inFlightCall,
-                lane,
-                lane == Priority.CAPTURE
-                        && budget.mustQueue(lane)
-                        && inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED);
+        if (budget.mustQueue(lane)) {
+            // A crowd's captures can queue for half a minute, and there is no time for that twice.
+            sendInTurn(inFlightCall, lane, lane == Priority.CAPTURE && wasRefused(inFlightCall));
+        } else if (excessRefusals >= FLOOD_REFUSALS && lane.isOfSale()) {
+            loop.schedule(loop.random().nextLong(FLOOD_SPREAD_MS), () -> sendInTurn(inFlightCall, lane, false));
+        } else {
+            send(inFlightCall, lane);
+        }
+    }
+
+    private static boolean wasRefused(InFlightCall inFlightCall) {
+        return inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED;
     }
 
     /** A look-up allows a copy for only a few seconds. At the end of a long queue it would run out, again and again. */
@@ -268,6 +279,12 @@ public final class GatewayScheduler {
         if (gatewayResult instanceof GatewayResult.Throttled) {
             counts.add(Count.REFUSED, lane, 1);
             counts.add(Count.REFUSAL_MS, lane, tookMs);
+        }
+        if (lane.isOfSale()) {
+            excessRefusals = Math.clamp(
+                    excessRefusals + (gatewayResult instanceof GatewayResult.Throttled ? 1L : -2L),
+                    0,
+                    2 * FLOOD_REFUSALS);
         }
     }
 

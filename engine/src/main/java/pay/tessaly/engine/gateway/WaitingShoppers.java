@@ -176,17 +176,23 @@ public final class WaitingShoppers {
             queueSome();
             return;
         }
-        enqueue(
-                Priority.SHOPPER_READ,
-                () -> read(id, answer -> {
-                    if (answer instanceof GatewayResult.Throttled && refusals < MAX_REFUSED_LOOKS) {
-                        long pauseMs = RetrySchedule.pauseMs(
-                                refusals, dispatcher.loop().random());
-                        dispatcher.leader().later(pauseMs, () -> look(id, refusals + 1));
-                    } else {
-                        looked(id, isOver(answer));
-                    }
-                }));
+        enqueue(Priority.SHOPPER_READ, () -> {
+            if (!budget().canReadCrowd()) {
+                // The limit has turned out lower than it seemed when this read was queued.
+                budget().spend(Priority.SHOPPER_READ, -1);
+                look(id, refusals);
+                return;
+            }
+            read(id, answer -> {
+                if (answer instanceof GatewayResult.Throttled && refusals < MAX_REFUSED_LOOKS) {
+                    long pauseMs =
+                            RetrySchedule.pauseMs(refusals, dispatcher.loop().random());
+                    dispatcher.leader().later(pauseMs, () -> look(id, refusals + 1));
+                } else {
+                    looked(id, isOver(answer));
+                }
+            });
+        });
     }
 
     private void queueSome() {

@@ -18,7 +18,7 @@ class GatewayBudgetTest {
     private final SteppedLoop loop = new SteppedLoop();
     private Lease declared = Lease.declared(0, 0, 0, 1);
     private final GatewayBudget budget = new GatewayBudget(() -> declared, () -> {}, -1);
-    private final Ratekeeper keeper = new Ratekeeper(declared);
+    private final Ratekeeper keeper = new Ratekeeper(declared, declared);
     private Lease nextLease = declared;
 
     private void open(int calls, Priority service, State state) {
@@ -86,7 +86,8 @@ class GatewayBudgetTest {
         for (int i = 0; i < 150; i++) {
             assertThat(ask(Work.CHECKOUT)).isNull();
         }
-        for (int i = 0; i < 50; i++) {
+        // Two seconds of the rate, and a second of their share.
+        for (int i = 0; i < 50 + 26; i++) {
             ask(Work.CHECKOUT);
         }
         assertThat(ask(Work.CHECKOUT)).contains("rate limit");
@@ -107,6 +108,15 @@ class GatewayBudgetTest {
             budget.enqueue(priority, false, loop, () -> sent.add(1));
         }
         assertThat(sent.size()).isLessThan(1000);
+    }
+
+    @Test
+    void aDeclaredRateThatIsRaisedIsNotKeptAsALearnedOne() {
+        Lease low = Lease.declared(1, 1, 1, 1);
+        Lease high = Lease.declared(100, 0, 50, 1);
+        Lease next = new Ratekeeper(low, low).next(high.total(), 1, 200, high);
+
+        assertThat(next).isEqualTo(high);
     }
 
     @Test

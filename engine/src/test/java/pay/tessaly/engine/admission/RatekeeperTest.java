@@ -22,7 +22,7 @@ class RatekeeperTest {
     private record Result(double acceptedPerS, double refusedShare) {}
 
     private final Random random = new Random(1);
-    private Ratekeeper keeper = new Ratekeeper(UNDECLARED);
+    private Ratekeeper keeper = new Ratekeeper(UNDECLARED, UNDECLARED);
     private Lease lease = UNDECLARED;
     private Lease nextLease = UNDECLARED;
     private double retries;
@@ -30,7 +30,7 @@ class RatekeeperTest {
     private boolean refusedComeBack = true;
 
     private void start() {
-        keeper = new Ratekeeper(UNDECLARED);
+        keeper = new Ratekeeper(UNDECLARED, UNDECLARED);
         lease = UNDECLARED;
         nextLease = UNDECLARED;
         retries = 0;
