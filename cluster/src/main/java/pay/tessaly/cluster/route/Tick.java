@@ -15,7 +15,7 @@ import pay.tessaly.cluster.host.Loop;
  * the cluster's time of day, so all nodes have them together. Only speed depends on that.
  */
 public final class Tick {
-    static final long PERIOD_MS = 4;
+    static final long PERIOD_MS = 3;
 
     /** Calls and answers. Below this, a tick would seldom gather two checkouts. */
     private static final double BUSY_MESSAGES_PER_S = 5000;

@@ -54,11 +54,11 @@ class TickTest {
 
     @Test
     void nothingWaitsOnAReactorThatHasFallenBehind() {
-        work(20, 2000);
+        work(20, 2100);
         loop.stall(3 * Tick.PERIOD_MS);
         work(20, 3);
         assertThat(loop.holdsHttp()).isFalse();
-        assertThat(waitsMs).hasSize(2003).endsWith(0L, 0L, 0L);
+        assertThat(waitsMs).hasSize(2103).endsWith(0L, 0L, 0L);
         work(20, 3);
         assertThat(loop.holdsHttp()).isTrue();
     }
@@ -66,7 +66,7 @@ class TickTest {
     @Test
     void choresWaitUntilTheReactorHasCaughtUp() {
         List<Long> stepsMs = new ArrayList<>();
-        work(20, 2000);
+        work(20, 2100);
         loop.stall(3 * Tick.PERIOD_MS);
         tick.inSpareTime(() -> stepsMs.add(loop.nowMs()) && stepsMs.size() < 3);
         work(20, 3);
