@@ -4,7 +4,7 @@
 [a text that imitates a row](bugs/unquoted-text-forges-a-row.md), [an adapter that caps its pages](bugs/capped-feed-passes-on-a-short-account.md), and [a page that a proxy has cut between rows](bugs/cut-first-row-books-the-feed-again.md).
 One decision also rested on a regular expression over the parser's own error text.
 
-**Choice.** FastCSV parses each page, and the gateway is asked for the facts that the page lacks.
+**Choice.** Each page is parsed as plain CSV, at first by FastCSV and now [on its bytes](#on-bytes), and the gateway is asked for the facts that the page lacks.
 
 - A false or a swallowed row puts the next `seq` out of order, unless it is in the last record. So that record is asked for alone, and vouches for the page. If it differs, the reader steps back until one agrees.
 - Two texts can hide a row and imitate it. Two lines then start with its `seq`, so it and the row before it are asked for alone too.
@@ -55,8 +55,26 @@ The feed's buffers were 60% of what survived a young collection. Three things no
 We expected the array of cells to save CPU too, and it doesn't. In `MatchingCostBenchmark`, three runs each in turn on a busy machine, reading and sorting a row took 1,267, 1,025 and 827 ns before, and 1,218, 942 and 1,006 after.
 Each cell is now copied once more, and still becomes a string. What survives a collection wasn't measured again.
 
-Two things weren't built. Matching a row from its bytes needs a second reader of references and a second fingerprint, and could save at most 3 µs a checkout.
-Dealing the pages to several nodes would spread those same 3 µs, but then the loss of any of them would stall the feed.
+## On bytes
+
+One node reads the whole feed. On three nodes of one core that made it 9% busier than the others, and the busiest node sets the capacity. Each row went from bytes to characters, to cells, to six strings and back to bytes.
+
+`CsvRecords` now cuts the page's bytes into cells, and a `Row` is its binary form, written straight from them. There is still one parser, one set of rules for a row and one reader of references, and every row takes them.
+The parser agreed with FastCSV on 1.2 million random texts, which had stray quotes, invalid UTF-8 and five kinds of byte order mark.
+
+| | A warm thread, ns a row | Of which the CSV | Bytes allocated | In the cluster, the reader's extra µs a checkout |
+| --- | --- | --- | --- | --- |
+| Before (cba98e11) | 918, 1,129, 910 | 334, 406, 337 | 1,426 | 6.1, or 9% of a node |
+| Rows on bytes (64434a06) | 745, 562, 611 | 181, 134, 146 | 805 | 4.1, or 6% |
+| Each sorted as it is read, with one hash for a checkout's rows (fa3f1417) | 569, 656, 574 | 141, 167, 147 | 625 to 721 | 6.0, or 9% |
+| Fewer copies of pages and slices, and rehearsed nodes (fb75c74f) | | | | 3.4, or 5% |
+
+The thread read and sorted pages of 10,000 rows, with the builds in turn on a busy machine. The last column is from one run each of `sale.json` at 10,000 with `--stages`: all of that node's CPU but the compiler's, less the others' mean.
+
+We expected 150 ns a row, and got 600. The profile is now flat, with no method over 5%. We also expected much from sorting a row while it is in the cache, and that is within the noise.
+Its run in the cluster was as bad as the first. The compilers were still busy in it, and the samples looked like code that had yet to be optimized, but we didn't confirm that.
+
+Dealing the pages to several nodes wasn't built. It would move about 2 of the remaining 3.4 µs, add a copy of each page over the network, and let the loss of any of those nodes delay the feed.
 
 ## What went wrong
 

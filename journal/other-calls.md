@@ -1,64 +1,67 @@
-# The calls other than a checkout
+# Timing the other calls
 
-**Problem.** Status, balances, statements, a checkout's entries and the journal share lanes with payments. Which of them
-is slow, or makes payments slow?
+**Problem.** Only the checkout had been timed on real processes. Nobody knew which other call was slow, or which could hold payments up.
 
-Old is 208facb, and new is that with the changes below. Three nodes, the gateway and the client shared six cores of a
-busy machine. The store had 0.6 to 0.8 million checkouts. Old and new ran in turn, three times each, and ranges cover
-those runs. Times are in ms, from `blackbox/time-calls.mjs` over HTTP/1.1.
+**Method.** `CORES=1 scripts/finance-drill.sh calls 2` sells for a minute at 8,000 a second on three nodes of one core, which leaves 220 to 250 MB of history and over 330,000 accounts. It adds 20,000 sales by one seller to one shopper.
+It then makes each call 21 times in turn, or 42 for a hold, and waits for its end. The gateway answers in 1 to 2 ms. For each read it also times checkouts, one after another, while 64 clients repeat that read for 1.5 s.
+A number in a write's name is its order's legs. `busy-0` has over 1,000 refunds, and `sold-50-0` has 50 refunded legs. Times are the median and the slowest in ms, from one run of each build.
 
-| Call | Old, median | New, median |
-| --- | --- | --- |
-| Status, balances, trial balance, list of payouts | 0.3 to 0.5 | 0.2 to 0.5 |
-| Checkout, refund or payout, until final | The gateway's time | The same |
-| Entries of an old checkout | 0.9 to 1.0 | 0.6 to 0.7 |
-| Entries, 50 legs | 1.7 to 2.0 | 0.7 to 0.9 |
-| Statement, 100 entries | 0.8 to 0.9 | 0.5 to 0.7 |
-| Journal, 10,000 entries | 18 to 19 | 17 to 18 |
-| Platform balance beside an export | 14 to 15, p99 26 to 31 | 0.9 to 1.4, p99 6 to 10 |
+| Call | Alone, cba98e11 | Alone, fa3f1417 | A checkout beside it, cba98e11 | The same, fa3f1417 |
+| --- | --- | --- | --- | --- |
+| Nothing | 1505 | 1502 | 23.7 / 32 | 21.8 / 34 |
+| A checkout of 1 | 10.7 / 14 | 7.9 / 19 |  |  |
+| A release in 1 | 2.6 / 15 | 2.3 / 10 |  |  |
+| A refund in 1 | 6.0 / 13 | 4.8 / 19 |  |  |
+| A full refund of 1 | 5.5 / 18 | 5.6 / 21 |  |  |
+| A hold of 1 | 5.1 / 11 | 4.9 / 12 |  |  |
+| A capture of 1 | 5.3 / 11 | 5.5 / 11 |  |  |
+| A leg's capture in 1 | 6.5 / 18 | 7.0 / 12 |  |  |
+| A checkout of 50 | 13.8 / 19 | 11.8 / 16 |  |  |
+| A release in 50 | 2.5 / 8 | 1.4 / 7 |  |  |
+| A refund in 50 | 6.4 / 14 | 4.5 / 9 |  |  |
+| A full refund of 50 | 23.2 / 46 | 15.7 / 36 |  |  |
+| A hold of 50 | 4.1 / 13 | 3.8 / 25 |  |  |
+| A capture of 50 | 7.8 / 17 | 6.8 / 13 |  |  |
+| A leg's capture in 50 | 7.5 / 17 | 6.5 / 13 |  |  |
+| A payout | 3.9 / 9 | 3.9 / 10 |  |  |
+| A payout after 1000 | 4.1 / 10 | 3.1 / 7 |  |  |
+| A refund after 1000 | 4.4 / 8 | 16.9 / 20 |  |  |
+| `checkouts/busy-1` | 0.9 / 4 | 1.9 / 8 | 9.1 / 48 | 20.9 / 71 |
+| `checkouts/sold-50-0` | 1.0 / 9 | 7.1 / 9 | 16.7 / 27 | 24.3 / 33 |
+| `checkouts/sold-50-0/timeline` | 11.3 / 24 | 11.5 / 72 | 21.5 / 43 | 20.1 / 42 |
+| `checkouts/busy-1/entries` | 10.1 / 39 | 11.4 / 43 | 24.5 / 52 | 17.6 / 28 |
+| `checkouts/sold-50-0/entries` | 16.9 / 40 | 10.4 / 38 | 128.8 / 347 | 35.6 / 72 |
+| `checkouts/busy-0/entries` | 28.0 / 41 | 30.0 / 42 | 118.2 / 281 | 38.6 / 75 |
+| `checkouts/busy-0/refunds?limit=1000` | 14.3 / 74 | 11.9 / 58 | 189.6 / 390 | 24.9 / 71 |
+| `sellers/busy/balances` | 0.9 / 8 | 0.6 / 5 | 11.4 / 33 | 9.8 / 31 |
+| `sellers/busy/payouts?limit=1000` | 9.2 / 26 | 7.6 / 19 | 43.7 / 172 | 33.1 / 110 |
+| `sellers/busy/statement?currency=USD&limit=10` | 1.6 / 13 | 6.2 / 11 | 19.6 / 37 | 12.8 / 48 |
+| `sellers/busy/statement?currency=USD&limit=1000` | 9.4 / 16 | 7.5 / 12 | 76.1 / 122 | 46.2 / 74 |
+| `sellers?limit=1000` | 4.9 / 19 | 2.3 / 11 | 28.2 / 63 | 22.4 / 62 |
+| `debts` | 64.0 / 233 | 44.9 / 144 | 164.3 / 308 | 15.4 / 61 |
+| `journal?limit=10` | 2.7 / 30 | 2.1 / 26 | 16.0 / 35 | 13.1 / 32 |
+| `journal?limit=10000` | 45.3 / 159 | 43.3 / 171 | 8.3 / 223 | 8.8 / 114 |
+| `events?limit=10` | 3.9 / 23 | 2.7 / 32 | 11.8 / 91 | 12.0 / 36 |
+| `events?limit=1000` | 12.2 / 42 | 10.7 / 26 | 7.9 / 99 | 10.4 / 339 |
+| `search/checkouts?shopper=nobody` | 4.0 / 29 | 2.1 / 22 | 87.1 / 121 | 23.6 / 34 |
+| `search/checkouts?shopper=regular&limit=1000` | 43.4 / 85 | 38.1 / 70 | 88.3 / 227 | 88.0 / 164 |
+| `recent-checkouts?limit=50` | 4.3 / 23 | 3.2 / 35 | 105.6 / 149 | 27.7 / 72 |
+| `trial-balance` | 8.2 / 12 | 9.1 / 14 | 26.8 / 37 | 24.0 / 31 |
+| `ledger-summary?from=2020-01-01&to=2099-12-31` | 12.3 / 25 | 11.2 / 24 | 39.9 / 105 | 36.3 / 61 |
+| `payout-run-preview?currency=USD` | 115.9 / 252 | 111.9 / 251 | 542.2 / 1032 | 89.8 / 157 |
+| `reconciliation` | 5.4 / 46 | 4.3 / 46 | 33.7 / 56 | 27.7 / 40 |
+| `overview` | 0.3 / 1074 | 0.4 / 1047 | 6.9 / 18 | 5.8 / 17 |
+| `backup/1/history?from=14` | 7.5 / 32 | 5.3 / 18 | 22.9 / 114 | 27.6 / 98 |
+| A verification | 6802 | 5228 | 13.5 / 56 | 9.3 / 50 |
+| A payout run | 18466 | 12968 | 6.9 / 127 | 6.8 / 79 |
 
-## A journal page held its lane
+**What it showed.** No call is slow by itself. The worst was what some reads did to others: beside 64 of them a checkout took 90 to 540 ms. They were outside [the readers' budget](read-budget.md), or
+reserved only the rows that they return, where a list of debts goes through every account to return none.
 
-A page of 10,000 entries was one task, and most of it is writing JSON.
+**Choice.** A read that searches reserves as much as the longest list, so a reactor runs four at a time. `verify` pauses for longer while its shard's commits are slow, which this drill is too quiet to show.
+Backups stay outside the budget, since 64 readers of a history cost a checkout about as much as 64 readers of one large order. Webhooks already yield to slow commits, and weren't timed.
 
-| Option | Result |
-| --- | --- |
-| Read and write in steps of 500 (7190daf), or write one step while the next is read (d298401) | Each step costs a round of the shard, which slows an export under load. Their figures weren't kept |
-| Read at once, write 250 entries a turn (7181a2e) | The balance call's gain above. But of 600 pages asked for at once, 144 were served, against the old 591 (one run each). Written side by side, they end together and pass the limit on unsent answers |
-| **The same, with at most 16 paused pages on a node** (47bb181) | 446 to 600 served in four runs, against 368 to 591. Pages beyond the 16 hold their lane as before |
+A budget of CPU time at the leader would also bound what readers at many nodes take from a busy one. It wasn't built, so four previews or long searches on each reactor still bring a checkout to 90 ms.
 
-A page whose client has gone is still finished and then dropped. An error in a later turn gives a 500, since nothing is
-sent before the end.
-
-With 1,500 checkouts a second of `peer.json` beside one client that reads the largest page without a pause:
-
-| | Old | New |
-| --- | --- | --- |
-| Overhead of a checkout, median | 24, 37, 22 | 13, 14, 7.7 |
-| Overhead, p99 | 87, 188, 84 | 105, 85, 45 |
-| Submit, p99 | 36, 61, 31 | 33, 29, 14 |
-| Pages exported in 30 s | 1,445, 1,110, 1,376 | 1,024, 691, 1,258 |
-
-So the export pays for it, with 9 to 38% fewer pages under load. The p99 is noisy, and was worse in the first pair.
-
-## A checkout's entries read too much
-
-For each leg, the search counted up to the exact time and then read both sides in full. A third of the call's CPU went
-to reading entries, one system call each. Now it starts at the next marker, walks back and stops at the sale (8d25e3f).
-
-| For checkouts from the middle of the journal | Old | New |
-| --- | --- | --- |
-| Reads a call, on all nodes | 441 to 446 | 93 to 95 |
-| Median, on nodes that had just started | 1.5, 1.5, 1.0 | 1.1, 1.6, 0.9 |
-| Median of 30 calls, with the history dropped from the page cache | 9.6, 8.4, 7.7 | 5.3, 6.6, 4.2 |
-
-A statement without dates also skips its searches, and takes its closing balance from the account (93f29ae). That is the
-sum of its entries, since one method appends an entry and posts it, and markers are copies of the same totals.
-
-## Wrong guesses, and what is left
-
-- Writing in turns looked free of risk. Only the burst showed otherwise.
-- A fifth of the reads didn't give a fifth of the time. From the page cache, the rounds of the shards take most of it.
-- The rest of a page's cost is spread over Jackson's writer, with no one place to fix.
-- A statement of 1,000 entries still makes 1,000 reads in one task: about 4 ms a call from the page cache, and more from
-  a [cold disk](seller-index.md#not-done).
+**Not measured.** The ledger's summary reads two stored standings on each shard, so the number of entries shouldn't matter to it. But this history spans minutes, and a period with entries from before 0.5 is summed by reading them.
+The overview's slowest answer took a second in both runs, which we didn't look into.

@@ -124,4 +124,6 @@ Raft's packets are spread evenly over the nodes, and the calls' gather at relays
 At so short a pace the relays no longer earn their keep: without them a checkout is quicker, and the busiest node has less to do, for a packet or so more. They were kept because that node is then a ledger leader, which can't be
 spared as a relay can, and because only separate machines can show what a packet costs. If those agree with the simulation, the relays should go.
 
-Ledger shards stop at 12 and not 48. A prototype that fed one shard of 0.4.0 directly, on three nodes of two cores, posted the entries of 74,000 checkouts a second in batches of one. It had no reads or payouts, and that run hasn't been repeated with them.
+Ledger shards stop at 12 and not 48. A prototype that fed one shard of 0.4.0 directly, on three nodes of two cores, posted the entries of 74,000 checkouts a second in batches of one. It had no reads or payouts.
+The whole sale was later ramped to 90,000 on three nodes of six cores (fb75c74f). With one ledger shard its capacity was 69,750, and 48,750 within 100 ms at p99. With six it was 77,250 and 53,250, and the tools may have been the limit. Both audits were clean, and the CPUs waited 36 and 13 s for the host.
+A second run with one shard gave no result within its limit of 300 s, while the CPUs waited 1,392 s.

@@ -21,4 +21,6 @@ Pieces first showed in a page's order, so the same cursor could give different p
 
 **Result.** In one run of three nodes on eight CPUs, beside 100 checkouts a second, 256 readers got 2,614 pages and 177 refusals in 20 s. Every checkout was accepted. Their median was 39 ms, against 10 with no readers.
 
+[Timing the other calls](other-calls.md) brought more reads under it.
+
 **Limit.** The budget is that of the node that is asked. Readers at hundreds of nodes still meet at one leader, where only their windows hold them back.
