@@ -67,7 +67,7 @@ final class Routes {
         routes.addAll(new GatewayRoutes(gateways.links(), gateways::on).routes());
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);
-        routes.addAll(RestoreRoutes.all(node.archive().stores()));
+        routes.addAll(RestoreRoutes.all(node.archive()));
         routes.addAll(BalanceRoutes.ALL);
         routes.addAll(StatementRoutes.ALL);
         routes.addAll(PendingRoutes.ALL);

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.AdminActs;
@@ -15,7 +14,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
-import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.archive.control.ArchiveControl;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -34,8 +33,8 @@ public final class RestoreRoutes {
 
     private RestoreRoutes() {}
 
-    public static List<Route> all(Function<String, ObjectStore> archives) {
-        StandbyPromotion standby = new StandbyPromotion(archives, new UnarchivedPayments());
+    public static List<Route> all(ArchiveControl archive) {
+        StandbyPromotion standby = new StandbyPromotion(archive, new UnarchivedPayments());
         return List.of(
                 new Route("GET", "/v1/restore", Route.Access.READ, RestoreRoutes::show),
                 new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, exchange -> promote(exchange, standby)),

@@ -3,24 +3,24 @@ package pay.tessaly.api.backup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
+import pay.tessaly.cluster.archive.control.ArchiveControl;
+import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.cluster.host.ObjectStore;
-import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.restore.Promotion;
 import pay.tessaly.engine.recovery.RecoveryStage;
 
 /** Promotes a cluster that was restored from an archive. One that has lost nothing is live at once. */
-record StandbyPromotion(Function<String, ObjectStore> archives, UnarchivedPayments unarchived) {
+record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyPromotion.class);
     private static final long STORE_LIMIT_MS = 5000;
 
@@ -71,18 +71,18 @@ record StandbyPromotion(Function<String, ObjectStore> archives, UnarchivedPaymen
     }
 
     private void claim(Exchange exchange, long predecessor, Runnable then) {
-        Placement placement = exchange.placement();
-        ArchiveSetting archive = requireNonNull(ArchiveSetting.of(placement));
         Loop loop = exchange.reactor().loop();
-        var claim = new Promotion(archives.apply(archive.url()), placement, archive).claim(predecessor, loop.wallMs());
-        ObjectStore.then(
-                claim,
-                loop,
-                outcome -> exchange.run(() -> onClaim(outcome, then)),
-                failure -> refuse(exchange, String.valueOf(failure.getMessage())));
+        Uplink uplink = requireNonNull(archive.uplink(loop));
+        AtomicBoolean isOpen = new AtomicBoolean(true);
+        new Promotion(uplink, uplink.calls(loop, isOpen::get), exchange.placement())
+                .claim(predecessor, loop.wallMs(), outcome -> {
+                    isOpen.set(false);
+                    exchange.run(() -> onClaim(outcome, then));
+                });
         loop.schedule(STORE_LIMIT_MS, () -> {
-            if (!claim.isDone()) {
-                refuse(exchange, "it doesn't answer");
+            if (isOpen.getAndSet(false)) {
+                String problem = uplink.problem(loop.nowMs());
+                refuse(exchange, problem.isEmpty() ? "it is slow, or fails" : problem);
             }
         });
     }

@@ -1,14 +1,14 @@
 package pay.tessaly.cluster.restore;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
-import pay.tessaly.cluster.host.ObjectStore;
-import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.archive.upload.StoreCalls;
+import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 
@@ -27,51 +27,66 @@ public final class Promotion {
         SUPERSEDED
     }
 
-    private final ObjectStore store;
+    private final Uplink uplink;
+    private final StoreCalls calls;
     private final Placement placement;
-    private final Names.Epoch epoch;
-    private final ArchiveSetting.Stage stage;
 
-    public Promotion(ObjectStore store, Placement placement, ArchiveSetting archive) {
-        this.store = store;
+    public Promotion(Uplink uplink, StoreCalls calls, Placement placement) {
+        this.uplink = uplink;
+        this.calls = calls;
         this.placement = placement;
-        stage = archive.stage();
-        epoch = new Names(placement.clusterId()).epoch(archive.epoch());
     }
 
     /** It can be repeated. */
-    public CompletableFuture<Outcome> claim(long predecessor, long wallMs) {
+    public void claim(long predecessor, long wallMs, Consumer<Outcome> then) {
         String name = new Names(predecessor).successor();
-        return isStoredFrom(0)
-                .thenCompose(isWhole -> !isWhole || !stage.protects()
-                        ? CompletableFuture.completedFuture(Outcome.ARCHIVE_NOT_WHOLE)
-                        : store.putIfAbsent(name, new Mark(wallMs, placement.clusterId()).toBytes())
-                                .thenCompose(_ -> store.get(name))
-                                .thenApply(mark -> Mark.read(new Decoder(mark.orElseThrow()))
-                                                        .by()
-                                                == placement.clusterId()
-                                        ? Outcome.CLAIMED
-                                        : Outcome.SUPERSEDED));
+        checkFrom(0, isWhole -> {
+            if (!isWhole || !uplink.setting().stage().protects()) {
+                then.accept(Outcome.ARCHIVE_NOT_WHOLE);
+                return;
+            }
+            calls.putIfAbsent(
+                    name,
+                    new Mark(wallMs, placement.clusterId()).toBytes(),
+                    () -> calls.get(name, mark -> mark.map(this::outcomeOf).ifPresent(then)));
+        });
     }
 
-    private CompletableFuture<Boolean> isStoredFrom(int first) {
-        List<Shard> shards = placement.workingShards();
-        if (first >= shards.size()) {
-            return CompletableFuture.completedFuture(true);
+    private Outcome outcomeOf(byte[] mark) {
+        return Mark.read(new Decoder(mark)).by() == placement.clusterId() ? Outcome.CLAIMED : Outcome.SUPERSEDED;
+    }
+
+    /** @param then is given whether every shard from this one on is stored */
+    private void checkFrom(int first, Consumer<Boolean> then) {
+        List<Shard> shards = placement.workingShards().stream()
+                .skip(first)
+                .limit(LISTINGS_AT_ONCE)
+                .toList();
+        if (shards.isEmpty()) {
+            then.accept(true);
         }
-        Stream<CompletableFuture<Boolean>> listings =
-                shards.stream().skip(first).limit(LISTINGS_AT_ONCE).map(shard -> isStored(shard.id()));
-        return listings.reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
-                .orElseThrow()
-                .thenCompose(
-                        all -> all ? isStoredFrom(first + LISTINGS_AT_ONCE) : CompletableFuture.completedFuture(false));
+        List<Boolean> answers = new ArrayList<>();
+        for (Shard shard : shards) {
+            check(shard.id(), isStored -> {
+                answers.add(isStored);
+                if (answers.size() == shards.size() && answers.contains(false)) {
+                    then.accept(false);
+                } else if (answers.size() == shards.size()) {
+                    checkFrom(first + shards.size(), then);
+                }
+            });
+        }
     }
 
-    private CompletableFuture<Boolean> isStored(int shard) {
-        return shard == Shard.DIRECTORY_ID
-                ? store.list(epoch.placements())
-                        .thenApply(listing -> !Names.numbersIn(listing).isEmpty())
-                : store.list(epoch.bases(shard))
-                        .thenApply(listing -> !Base.Name.allIn(listing, shard).isEmpty());
+    private void check(int shard, Consumer<Boolean> then) {
+        if (shard == Shard.DIRECTORY_ID) {
+            calls.list(
+                    uplink.epoch().placements(),
+                    listing -> then.accept(!Names.numbersIn(listing).isEmpty()));
+        } else {
+            calls.list(
+                    uplink.epoch().bases(shard),
+                    listing -> then.accept(!Base.Name.allIn(listing, shard).isEmpty()));
+        }
     }
 }

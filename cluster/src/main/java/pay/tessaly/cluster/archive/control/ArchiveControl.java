@@ -230,11 +230,6 @@ public final class ArchiveControl {
         }
     }
 
-    /** See {@link Host#archives}. */
-    public Function<String, ObjectStore> stores() {
-        return stores;
-    }
-
     /** Null if the cluster has no archive. */
     public @Nullable Uplink uplink(Loop caller) {
         return archiver.uplink(caller);

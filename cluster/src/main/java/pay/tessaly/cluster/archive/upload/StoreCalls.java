@@ -43,7 +43,7 @@ public final class StoreCalls {
     }
 
     /** An object that is there already counts as written. */
-    void putIfAbsent(String name, byte[] content, Runnable then) {
+    public void putIfAbsent(String name, byte[] content, Runnable then) {
         new Call<>(() -> store.putIfAbsent(name, content), content.length, _ -> then.run()).send();
     }
 

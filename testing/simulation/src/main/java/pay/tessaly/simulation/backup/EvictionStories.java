@@ -101,8 +101,9 @@ public final class EvictionStories implements Scenario {
         awaitState("trailing");
         evict();
         Promotion.expect(client.await("DELETE", Enabling.PATH, ""), "code", "archive_in_use");
-        // New history stays, so that no replica reads a segment back.
+        // No replica is to read a segment back meanwhile, and a search brings its own index up to date.
         client.await("PUT", Enabling.PATH + "/keep-local", "{}");
+        orders.readAll();
         orders.rest();
         Runnable mend = store.cutOff(_ -> true);
         time.passMs(3000);

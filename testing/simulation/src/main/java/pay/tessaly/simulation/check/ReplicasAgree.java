@@ -2,9 +2,11 @@ package pay.tessaly.simulation.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -99,11 +101,20 @@ public final class ReplicasAgree implements Scenario {
 
     private static long checksum(ShardHistory history) {
         CRC32C sum = new CRC32C();
+        // It goes on past evicted records, so that they are fetched side by side.
+        List<Evicted> unfetched = new ArrayList<>();
         boolean readable = history.scan(0, item -> {
             sum.update(item.key().getBytes(UTF_8));
-            sum.update(item.value().rest());
+            try {
+                sum.update(item.value().rest());
+            } catch (Evicted evicted) {
+                unfetched.add(evicted);
+            }
             return true;
         });
+        if (!unfetched.isEmpty()) {
+            throw unfetched.getFirst();
+        }
         return readable ? sum.getValue() : -1;
     }
 }

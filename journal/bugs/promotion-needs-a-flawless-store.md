@@ -1,0 +1,11 @@
+# promotion-needs-a-flawless-store
+
+**Found by** 1 of 1,000 seeds of the suite `take-over`. **Fixed.**
+
+**How it showed.** `promote` got 503 for a minute, on a store that failed a tenth of its calls, while nodes joined and shards split. Nothing was lost.
+
+**Cause.** A promotion lists every shard's bases, and then writes and reads a mark. It made each call once, so all had to succeed in one request. The more shards, the less likely that was. Only seven requests got as far as the store, and all seven failed there.
+
+**Fix.** Each call repeats by itself, as the uploads do, for up to the 5 s that a request may take.
+
+**Test.** `FlakyPromotionTest`.
