@@ -1,5 +1,6 @@
 package pay.tessaly.node;
 
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.host.Loop;
@@ -10,7 +11,7 @@ import pay.tessaly.engine.metrics.Readings;
 /** The archive's metrics, for one of the node's reactors to report. */
 record ArchiveMeters(Node node, Loop loop) {
     void addTo(Readings readings) {
-        if (node.view().hasPlacement() && Tiering.isUsed(node.view().newest())) {
+        if (node.view().hasPlacement() && node.view().newest().featureLevel().atLeast(FeatureLevel.V0_5)) {
             readings.add(Metric.HISTORY_FETCHES, node.segments().succeeded(), "succeeded");
             readings.add(Metric.HISTORY_FETCHES, node.segments().failed(), "failed");
         }
