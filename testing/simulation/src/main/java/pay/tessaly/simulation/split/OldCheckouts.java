@@ -58,7 +58,7 @@ public final class OldCheckouts implements Scenario {
         dead.start();
         checkEvents(cursor);
         int calls = world.gateway().operations().size();
-        Violation.unless(calls == 7 * CHECKOUTS, "the gateway has %d operations", calls);
+        Violation.unless(calls == 6 * CHECKOUTS, "the gateway has %d operations", calls);
     }
 
     static String order(int amount, String capture) {
@@ -133,6 +133,6 @@ public final class OldCheckouts implements Scenario {
                     id,
                     own);
         });
-        Violation.unless(seen.size() == 6 * CHECKOUTS, "there are %d events", seen.size());
+        Violation.unless(seen.size() == 7 * CHECKOUTS, "there are %d events", seen.size());
     }
 }
