@@ -53,12 +53,16 @@ class CartsIT {
 
     @Test
     void whatDoesNotAddUpIsRefusedAndLeavesItsIdFree() throws Exception {
-        for (String leg : List.of(
-                "{'seller':'a','amount':100,'funding':[{'source':'gift','amount':101}]}",
-                "{'seller':'a','amount':100,'funding':[{'source':'gift','amount':0}]}",
-                "{'seller':'a','platform':'shipping','amount':100}",
-                "{'platform':'shipping','amount':100,'fee':1}")) {
-            assertRefused(422, admin, "PUT", "/v1/checkouts/sum", ORDER.formatted(leg));
+        for (String fieldAndLeg : List.of(
+                "funding {'seller':'a','amount':100,'funding':[{'source':'gift','amount':101}]}",
+                "funding[0].amount {'seller':'a','amount':100,'funding':[{'source':'gift','amount':0}]}",
+                "funding[0].code {'seller':'a','amount':100,'funding':[{'source':'gift','amount':1,'code':'x'}]}",
+                "platform {'seller':'a','platform':'shipping','amount':100}",
+                "fee {'platform':'shipping','amount':100,'fee':1}")) {
+            String[] words = fieldAndLeg.split(" ", 2);
+            assertThatThrownBy(() -> admin.send("PUT", "/v1/checkouts/sum", json(ORDER.formatted(words[1]))))
+                    .hasMessageContaining(words[0]);
+            assertRefused(422, admin, "PUT", "/v1/checkouts/sum", ORDER.formatted(words[1]));
         }
         put(
                 admin,

@@ -87,6 +87,30 @@ class GatewaysIT {
         }
     }
 
+    @Test
+    void aRestoreAsksForTheGatewaysThatItsBackupMayLack() throws Exception {
+        try (GatewayServer a = gateway("key-a", 1);
+                SmallCluster cluster = new SmallCluster(folder)) {
+            String[] add = {"gateways", "set", "a", urlOf(a).toString()};
+            tpay(cluster, 0, "", "backup", "unaware");
+            awaitEverywhere(cluster, "/metrics", "tpay_last_backup_timestamp_seconds 1");
+            assertThat(tpay(cluster, 1, "key-a", add)).contains("run `tpay backup` now");
+            tpay(cluster, 0, "", "backup", "aware");
+            eventually(() -> tpay(cluster, 0, "key-a", add));
+
+            cluster.killNodes();
+            tpay(cluster, 0, "", "restore", "aware", "--into", "restored");
+            cluster.restartOn(folder.resolve("restored"));
+            eventually(() -> tpay(cluster, 0, "", "promote"));
+            eventually(() ->
+                    assertThat(tpay(cluster, 1, "", "recover", "--resume")).contains("recover --gateways"));
+            assertThat(tpay(cluster, 1, "", "recover", "--gateways", "gateway-1,a"))
+                    .contains("lacks the gateway a");
+            eventually(() -> tpay(cluster, 0, "key-a", add));
+            eventually(() -> tpay(cluster, 0, "", "recover", "--gateways", "gateway-1,a"));
+        }
+    }
+
     private static void awaitEverywhere(SmallCluster cluster, String path, String text) throws Exception {
         for (int node : List.of(1, 2, 3)) {
             eventually(() -> assertThat(cluster.api(node).get(path).text()).contains(text));

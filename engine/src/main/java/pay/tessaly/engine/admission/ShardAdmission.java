@@ -70,6 +70,9 @@ public final class ShardAdmission {
         if (redeem(id)) {
             return null;
         }
+        if (!order.needsCard()) {
+            return admitWithoutCalls(true);
+        }
         long timeoutMs = order.manualCapture() ? GatewayBudget.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
         int captures = Crowd.capturesOf(order);
         String crowded = order.threeDSecure() == null
@@ -92,6 +95,9 @@ public final class ShardAdmission {
 
     /** Captures that are asked for before the shopper has passed come with the crowd's, in so far as it doesn't count them yet. */
     private @Nullable Answer capture(Checkout hold, GatewayBudget gateway, int legs, long timeoutMs) {
+        if (!hold.order().needsCard()) {
+            return admitWithoutCalls(false);
+        }
         boolean swellsCrowd = hold.order().threeDSecure() != null
                 && hold.phase() == Checkout.Phase.AUTHORIZING
                 && Crowd.callsOf(Crowd.capturesOf(hold) + legs) > Crowd.callsOf(0);
@@ -143,6 +149,11 @@ public final class ShardAdmission {
         if (why == null) {
             why = gateway.admit(work, calls, timeoutMs, loop.nowMs());
         }
+        return why == null ? null : Answer.overloaded(why);
+    }
+
+    private @Nullable Answer admitWithoutCalls(boolean newSaga) {
+        String why = whyFull(newSaga);
         return why == null ? null : Answer.overloaded(why);
     }
 
