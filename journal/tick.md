@@ -9,7 +9,7 @@ sockets, the log, Raft and the event loop. Those are mostly the fixed costs of a
 
 ## The options
 
-Both ticks come every 4 ms of the cluster's time of day. Between ticks the reactor waits on a second epoll set, which has only its peers' sockets.
+Both ticks came every 4 ms of the cluster's time of day, which [has since become 3](calls-and-rounds.md#the-tail). Between ticks the reactor waits on a second epoll set, which has only its peers' sockets.
 
 | Option | What waits for the tick | Packets a checkout | Of those, with Raft | Added p50 / p99, ms |
 | --- | --- | --- | --- | --- |
