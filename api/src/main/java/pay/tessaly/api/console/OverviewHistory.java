@@ -13,7 +13,6 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.gather.Topic;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.json.Json;
@@ -82,9 +81,8 @@ public final class OverviewHistory implements Topic<OverviewHistory.Recorded> {
     }
 
     private List<String> recorders() {
-        Placement placement = reactor.view().newest();
-        return placement.isFounded()
-                ? placement.shard(Shard.DIRECTORY_ID).assignments().stream()
+        return reactor.view().hasPlacement() && reactor.view().newest().isFounded()
+                ? reactor.view().newest().shard(Shard.DIRECTORY_ID).assignments().stream()
                         .map(Shard.ReplicaAssignment::node)
                         .toList()
                 : List.of();
