@@ -7,11 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
@@ -50,7 +48,7 @@ class FailingLeaderTest {
         for (Machine machine : world.machines()) {
             machine.wrapStateMachines(factory -> (reactor, shard, history) -> {
                 StateMachine real = factory.create(reactor, shard, history);
-                return shard.id() == SHARD ? new Buggy(machine.name(), real) : real;
+                return shard.id() == SHARD ? new LedBy(real, new Buggy(machine.name(), real)::lead) : real;
             });
             machine.kill();
             machine.start();
@@ -137,7 +135,7 @@ class FailingLeaderTest {
         return requireNonNull(world.machine("n0").inspect(SHARD)).term();
     }
 
-    private final class Buggy implements StateMachine {
+    private final class Buggy {
         private final String node;
         private final StateMachine real;
 
@@ -152,23 +150,7 @@ class FailingLeaderTest {
             }
         }
 
-        @Override
-        public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
-            real.apply(command, timeMs, result);
-        }
-
-        @Override
-        public void write(Encoder out) {
-            real.write(out);
-        }
-
-        @Override
-        public void load(Decoder image) {
-            real.load(image);
-        }
-
-        @Override
-        public LeaderRole lead(Leader leader) {
+        LeaderRole lead(Leader leader) {
             LeaderRole role = real.lead(leader);
             pass(Place.LEAD);
             return new LeaderRole() {

@@ -112,6 +112,7 @@ public final class EvictionStories implements Scenario {
         orders.capture("held");
         Violation.unless(store.rangesRead() == before, "a new id or an open hold has asked the store");
         orders.requireRefusals();
+        withoutFetching(orders::requireRefusals);
         mend.run();
         orders.useAll();
     }

@@ -4,18 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
-import pay.tessaly.base.ShardHistory;
-import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.DamageCounts;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.simulation.LedBy;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
@@ -34,13 +28,13 @@ class UnenclosedCommandTest {
             machine.kill();
             machine.wrapStateMachines(factory -> (reactor, shard, history) -> {
                 StateMachine real = factory.create(reactor, shard, history);
-                return !shard.kind().equals(ShardKinds.CHECKOUT)
-                        ? real
-                        : new Watched(
-                                real,
-                                leader -> cancels.add(() -> reactor.loop()
-                                        .execute(() -> leader.ifLeading(() -> leader.propose(
-                                                new CheckoutCommand.Signal("old-0", CheckoutCommand.Action.CANCEL))))));
+                return new LedBy(real, leader -> {
+                    if (shard.kind().equals(ShardKinds.CHECKOUT)) {
+                        var cancel = new CheckoutCommand.Signal("old-0", CheckoutCommand.Action.CANCEL);
+                        cancels.add(() -> reactor.loop().execute(() -> leader.ifLeading(() -> leader.propose(cancel))));
+                    }
+                    return real.lead(leader);
+                });
             });
             machine.start();
         }
@@ -59,33 +53,5 @@ class UnenclosedCommandTest {
                 .isEqualTo("completed");
         orders.useAll();
         new ReplicasAgree(world).inspect();
-    }
-
-    private record Watched(StateMachine real, Consumer<Leader> onLead) implements StateMachine {
-        @Override
-        public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
-            real.apply(command, timeMs, result);
-        }
-
-        @Override
-        public void write(Encoder out) {
-            real.write(out);
-        }
-
-        @Override
-        public void load(Decoder image) {
-            real.load(image);
-        }
-
-        @Override
-        public ShardHistory.@Nullable Evictable evictable() {
-            return real.evictable();
-        }
-
-        @Override
-        public LeaderRole lead(Leader leader) {
-            onLead.accept(leader);
-            return real.lead(leader);
-        }
     }
 }
