@@ -1,5 +1,7 @@
 # Sharing the gateway's capacity
 
+The limit for each node that this page describes has been replaced by [one budget for each gateway](gateway-budget.md).
+
 **Problem.** Everything accepted must be final within 60 s of a heal, at a gateway whose capacity nobody tells us: 100
 calls a second for a small shop, 160,000 for the sale. A rate that is set by hand would be wrong for one of them.
 

@@ -7,6 +7,6 @@
 **Cause,** in the one seed that was traced. A node had lifted its limit, and ten seconds later counted on enough capacity to read the whole crowd. The reads fell due together, and 490 went out in one second.
 Their repeats then queued ahead of checkouts for six seconds.
 
-**It is open,** and no fix has been tried. Forgetting a limit more slowly would delay the reads that find an unreported pass.
+**Fix.** With [one budget](../gateway-budget.md), a rate grows only while it is used. A read that was queued under too high an estimate steps back to the polls when its turn comes. 44 seeds passed, 20 of them new.
 
-**Test.** `GatewayCapacityTest.aCrowdIsNotReadAllAtOnceSoonAfterALimit` is expected to fail. It shows only the cause, since what a simulation refuses depends on its seed.
+**Test.** `GatewayBudgetTest.aCrowdIsNotReadAllAtOnceSoonAfterALimit`.

@@ -11,4 +11,6 @@ With that mended, one run of two still had 4 late. A node that had lost eight tu
 
 **Cost.** Such a service gets six more requests a second from each reactor, for up to 30 s after it has really gone down.
 
-**Tests.** `GatewayCapacityTest.aSlowServiceGetsWorkByItsOwnPace` and `GatewaySchedulerTest.aServiceThatSeemsDownIsTriedMoreOftenIfItIsKnownToBeSlow`.
+That code has since been replaced by [one budget](../gateway-budget.md) for each gateway.
+
+**Tests.** `GatewayBudgetTest.aSlowServiceGetsWorkByItsOwnPace`.

@@ -10,4 +10,4 @@
 
 **Cost.** After a limit, polls speed up until a burst is refused, where one refusal stopped them before.
 
-**Test.** `GatewayCapacityTest.aLimitThatHasPassedIsNotKeptOrBroughtBackByLoneRefusals`.
+**Test.** `GatewayBudgetTest.aLimitThatHasPassedIsNotKeptOrBroughtBackByLoneRefusals`.

@@ -6,6 +6,6 @@
 
 **Cause.** A node had one rate limit and one queue for all gateways. One that is [down](refused-payouts-stop-checkouts.md) is kept out of them, but one that still takes calls isn't.
 
-***Fix.** Each gateway has [a limit and a queue of its own](../gateway-failover.md#health). Treating such a gateway as a service in trouble would have left its own checkouts with no limit, and late.
+**Fix.** Each gateway has [a limit and a queue of its own](../gateway-failover.md#health). Treating such a gateway as a service in trouble would have left its own checkouts with no limit, and late.
 
 **Test.** `GatewaySchedulerTest.oneGatewayAtItsRateLimitStopsOnlyItsOwnCheckouts` failed before it.

@@ -1,6 +1,6 @@
 # passed-shoppers-wait-minutes
 
-**Fixed once the gateway has shown its limit.** **Found by** a model-run test of the sagas.
+**Fixed once the gateway has a declared rate, or has shown its limit.** **Found by** a model-run test of the sagas.
 
 **How it showed.** At a gateway of 200 calls a second, a sale's shoppers were all challenged and passed 40 s later. Their captures then took minutes.
 
@@ -18,11 +18,13 @@ has met the limit. One seed without a crash took only 309; we didn't find out wh
 
 **Cost.** After a burst of refusals that was no limit, a shop with many waiting shoppers gets 429 for most orders that allow a challenge, for about half a minute. At the limit, shoppers who walk away hold their places until they expire. For 35 s a new leader also counts some shoppers who had just passed.
 
-**What is left.** A gateway that has refused a node nothing has shown it no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
-Once they are accepted, no order of calls can help. In the test, 1,000 unreported passes need a read and a capture each, and the gateway then takes 20 calls a second: 100 s. Until that moment it has answered just as an unlimited one would.
+**What is left without a declared rate.** A gateway that has refused a node nothing has shown it no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
+Once they are accepted, no order of calls can help. For example, 1,000 unreported passes need a read and a capture each, and the gateway then takes 20 calls a second: 100 s. Until that moment it has answered just as an unlimited one would.
 
 A planned hand-over could leave a pass unreported too. `aRefusedCaptureDoesNotWaitBehindTheNextCrowd` met that in 2 seeds of 10, the two in which the shard went back to its preferred leader during the passes. One or two shoppers
 who passed at that moment were still waiting a minute later. The old leader answered such a callback and never committed it. With the leaders in place the test passed 20 seeds, and with refused captures
 at the end of the queue it had 263 to 307 late. The lost callback was [a bug of its own](hand-over-loses-answered-callback.md), and since its fix the test meets hand-overs again.
 
-**Tests.** `GatewayCapacityTest.aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeTheLimitShowedEndsInTime`, which is expected to fail.
+**With a declared `rate`,** the [budget](../gateway-budget.md) bounds the crowd from the first shopper on. It has also replaced `RefusalBursts`, since one node's refusals now count for all.
+
+**Tests.** `GatewayBudgetTest.aBurstOfRefusalsBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeADeclaredLimitShowedEndsInTime`.

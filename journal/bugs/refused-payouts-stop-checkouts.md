@@ -12,4 +12,6 @@
 
 **Cost.** A refusal of a void, refund or payout counts one answer later. Runs and the expiry of holds still pause for all gateways when one has a full backlog of their calls.
 
-**Tests.** `StuckPaymentsTest.anOutageOfPayoutsStopsNothingElse`, `anOutageOfRefundsStopsNoCheckout` and `refusedReadsStopNoCheckout`, `GatewaySchedulerTest.oneGatewayThatIsDownStopsOnlyItsOwnCheckouts`, `GatewayCapacityTest.norDoTheyStopRefundsCapturesOrVoids`.
+That code has since been replaced by [one budget](../gateway-budget.md) for each gateway.
+
+**Tests.** `StuckPaymentsTest.anOutageOfPayoutsStopsNothingElse`, `anOutageOfRefundsStopsNoCheckout` and `refusedReadsStopNoCheckout`, `GatewaySchedulerTest.oneGatewayThatIsDownStopsOnlyItsOwnCheckouts`, `GatewayBudgetTest.norDoTheyStopRefundsCapturesOrVoids`.

@@ -15,4 +15,6 @@ And a call that is told to wait makes few requests, so it reached its ninth, fro
 
 **What is left.** A node still accepts all that comes [before it has had a refund taken](burst-of-refunds-ends-late.md), and [a refund can lose every turn](slow-refunds-lose-their-turns.md). Of 24 seeds, none had a late refund with the header. Without it 4 had, up to 6 each.
 
+That code has since been replaced by [one budget](../gateway-budget.md) for each gateway.
+
 **Test.** `RefusedTransfersTest.aLimitOnRefundsShowsThoughItComesInWindows`.

@@ -28,4 +28,6 @@ Trials under a limit too, or a limit that was held for two minutes after one, ag
 
 **Cost.** A small shop with over 15% of strays has its calls delayed by up to a second, once in 4 s at first and then once a minute. Admission ignores the trial, so it refuses nothing for it. Nodes whose clocks are a second apart learn nothing from it, and behave as before.
 
-**Tests.** `AdaptiveRateLimitTest.theRateFollowsASmallCapacityThoughNothingComesBack` and `twelveNodesShareASmallGateway`.
+That code has since been replaced by [one budget](../gateway-budget.md) for each gateway.
+
+**Tests.** `RatekeeperTest.aSmallGatewaysLimitIsSeldomTakenForStrays` and `ManyNodesBudgetTest`.

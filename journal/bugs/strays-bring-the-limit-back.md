@@ -1,12 +1,12 @@
 # strays-bring-the-limit-back
 
-**Made rarer, and open for a shop with few calls.** **Found by** a model's run of `AdaptiveRateLimitTest` and `stray-refusals` with other seeds.
+**Found by** a model's run of `AdaptiveRateLimitTest` and `stray-refusals` with other seeds.
 
 **How it shows.** A gateway refuses 20 to 50% of calls at random, after an overload. A node that had lifted its limit sets it again, and refuses checkouts until its next trial. No answer is wrong.
 
 **Cause.** The share that a node took for strays came from the few calls under a low limit, in an average that started at zero. It was often half the real one, and could only fall, so chance soon passed for overload.
 
-**Fix.** The average starts from ten calls, not 200. And once a joint trial has shown strays, the share follows what the node sees without a limit.
+**The first fix,** since deleted. The average starts from ten calls, not 200. And once a joint trial has shown strays, the share follows what the node sees without a limit.
 
 | Starts of 300 with under 95% through, in the model | 100 calls a second, 30% strays | 50% strays | 40 a second, 30% |
 | --- | --- | --- | --- |
@@ -21,7 +21,9 @@
 
 **What failed.** Letting the share rise for 10 s after any lift took overload for strays: 13% refused there.
 
-**What is left.** At 13 calls a second on a node, a trial has three calls, and shows little. A node's first limit among strays can also come at any time, and costs checkouts for about 10 s.
+**What that left.** At 13 calls a second on a node, a trial has three calls, and shows little. A node's first limit among strays can also come at any time, and costs checkouts for about 10 s.
 And what the trials showed of a real overload outlasts it. In seed 2143 of `stray-refusals`, the only one of 300 to fail, that brought a node's limit back among the strays that followed, and 13% of the checkouts got 429.
 
-**Tests.** `AdaptiveRateLimitTest.straysThatFollowOverloadSeldomBringTheLimitBack`. `norDoTheyAtAShopWithFewCalls` and `RareSeedsTest.anOverloadThatHasEndedDoesNotMakeStraysPassForOne` are expected to fail.
+**Fix.** With [one budget](../gateway-budget.md), a test has the whole cluster's calls. At 40 calls a second among 30% strays, 4 starts of 300 are held back, where 85 were.
+
+**Tests.** `RatekeeperTest.straysThatFollowOverloadSeldomBringTheLimitBack` and `norDoTheyAtAShopWithFewCalls`, and `RareSeedsTest.anOverloadThatHasEndedDoesNotMakeStraysPassForOne`.

@@ -1,6 +1,6 @@
 # strays-slow-a-run-for-a-minute
 
-**Found by** a model-run test of the fix of [run-floods-small-gateway](run-floods-small-gateway.md), which caused it. It is **open**.
+**Found by** a model-run test of the fix of [run-floods-small-gateway](run-floods-small-gateway.md), which caused it.
 
 **How it shows.** The gateway refuses a fifth of all calls at random, beside checkouts. A simulated run of 3,000 payouts takes 66 to 86 s. It takes 8 s when 12% are refused. Each payout is made once.
 
@@ -15,4 +15,6 @@
 
 A late run costs less than refused checkouts, so neither was kept.
 
-**Test.** `RefusedTransfersTest.straysThatBroughtALimitDoNotSlowARunForAMinute` is expected to fail.
+**Fix.** With [one budget](../gateway-budget.md), a run has no pace of its own that outlasts a limit.
+
+**Test.** `RefusedTransfersTest.straysThatBroughtALimitDoNotSlowARunForAMinute`.

@@ -1,0 +1,69 @@
+# One budget for each gateway
+
+**Problem.** [Each node guessed alone](gateway-capacity.md) at a limit that all share, and couldn't tell its peers' excess from stray refusals. Five detectors had grown to correct each other,
+and nine bugs of late or refused payments stayed open. Of 300 seeds, `waiting-crowd` failed 24, `payout-run` 9, `pending-payouts` 7 and `capture-burst` 5. The missing fact was what the other nodes send.
+
+**Decision.** One owner sums all nodes' counts, runs the only controller, and tells all the same lease: the rates and the totals. Each node works its share out from its own part of those totals, so
+a lease has the same size for 3 nodes and for 1,000. Shares follow demand, which makes the nodes' queues act as one. [The manual](../docs/gateway-budget.md) has the behaviour, and 7d947643 the old code.
+
+| Choice | Instead of | Because |
+| --- | --- | --- |
+| Whoever needs an owner becomes it | The directory's leader (not built) | It works while the directory is down, and a healthy gateway causes no message |
+| Rounds go down the existing scatter-gather tree | Reports straight to the owner (not built) | No node talks to over 17 others, except to call the absent |
+| Only checkouts' refusals limit the whole gateway, and each other lane has the same controller to itself | Judging whose trouble a refusal is | That judgment took three of the detectors |
+| `refund_rate` and `payout_rate` beside `rate` | One rate | A limit on refunds alone can't be declared as the whole gateway's |
+
+## Results
+
+Simulated, with seeds 3001 to 3020, which had no part in any choice. None failed. Twenty seeds can't show a failure rate of a few per cent, so these don't prove that the rare failures are gone.
+
+| Suite | Checkouts accepted | Calls refused | Besides |
+| --- | --- | --- | --- |
+| `brownout` | | 5.2% | 99.9% of the capacity used |
+| `payout-run` | All | 5.1% | The run took all the spare calls. The old code, on seeds 1 to 8, had 3.6% refused and failed one |
+| `capture-burst` | All | 4.4% | |
+| `pending-payouts` | All | 10.5% | |
+| `waiting-crowd`, `stray-refusals` | All | | |
+
+`ManyNodesBudgetTest` runs the real budgets and rounds without the shards, at three times the capacity. The owner dies with a third of the nodes. One seed each, with 7 to 8 packets a second from each node.
+
+| Nodes | Calls a second | Capacity used | Refused | Slowest checkout |
+| --- | --- | --- | --- | --- |
+| 12 | 100, learned | 98% | 2.3% | 6.0 s |
+| 100 | 3,000, learned | 99% | 3.1% | 5.7 s |
+| 1,000 | 3,000, learned | 98% | 2.6% | 6.6 s |
+| 1,000 | 1,000, declared | 94% | 0 | 5.6 s |
+
+On real processes, one run each:
+
+| Run | Result |
+| --- | --- |
+| `./tpay bench workloads/brownout.json --base 25000 --server-cpus 0-17` at 5db04082, on 32 cores of an AMD EPYC | Passes: 0.71 of the base completed, 2.3% throttled, all final 32 s after the heal. The CPUs waited 15 s for the host. 0.2.2 had 0.75, 1.6% and 26 s |
+| Three nodes of 0.4.0 at three times a gateway of 100 calls a second, of which one and then two restarted as 7a836f4e | Passes: 92 to 95% of the capacity completed, and 6.7% throttled |
+
+## What failed on the way
+
+The model is `RatekeeperTest`. "Held back" counts the starts of 300 in which strays cost over 5% of the calls.
+
+| Version | What happened | Change |
+| --- | --- | --- |
+| The share of strays is that of the one sample that proved them | 62 to 82 held back | It goes on being measured while there is no limit, and the test allows for chance in both samples: 0 to 4 |
+| It is also measured under a limit, and one vain cut is proof once strays are known | A real limit among 10% strays passed for strays: 39 to 59% refused | Under a limit only a lower share is believed, and one cut counts only in the minute's retest: 15 to 18% |
+| A limit starts at 4% refused | 10% strays held a shop of 20 calls a second down for a minute: 74% accepted | 12%, as before. 12 seeds then passed |
+| A refused payout gives its turn back | At a real limit that sent more at once: 11% refused in `payout-run` | Dropped |
+| A lane is paced down to 8 a second | A service that takes one refund each 125 ms, with no bursts, got 4.5 to 6 a second | A lane that a cut hasn't cured gets 50 at least |
+| Every lane gets 50 at least | A run alone at a gateway of 50 had 20% refused | Only once a cut was in vain |
+| The oldest refused call goes first | 45 refunds that are always refused took every turn | It only pauses less |
+| An owner shares the rate among those that it hears | When the first half of 100 nodes died, they hid the rest from every new owner. Each took the whole rate, and 56% of the capacity was used | An owner's neighbours head its tree, and one that hears few waits 6 s |
+| Before the upgrade, each node runs the same test for strays | The old mistake: 55 to 62% refused in 3 seeds of 6 | Alone it takes five vain cuts: 6.2% on average. One seed reached 10.5% on the way, so that suite allows 15% |
+| Only the calls' pauses slow a node until the first lease | A burst of captures went out three times: 15 to 18% refused, and `capture-burst` failed 3 seeds of 12 | Spreading first repeats over 2 s failed 3 of 24, and all requests 1 of 24. Over 4 s, none of 16 |
+| Checkouts have no share | They queued behind such a burst, and 7% were refused | They get a quarter |
+| A shopper's read keeps its place in the queue | 800 that were queued under a first, high estimate kept checkouts out: 4 seeds of 12 | It steps back to the polls: none of 24 |
+
+## Costs
+
+- **Size.** We expected to halve the code, and didn't. With the scheduler, it had 2,164 lines and 96 named constants, and has 1,772 and 42, besides the table in `Work`. The detectors' 823 lines became about 260, but the lease and its rounds take about 290,
+  and the queue, the slow start, the backlog of an outage and the scheduler's meters stay.
+- **The rule of admission has four paces:** the leased rate, a slow lane's, the node's own lately, and its best before an outage. A gateway that is silent, or has refused nothing, shows no rate.
+- **More nodes than calls a second.** Each idle node may send one request at once. An early version on 1,000 nodes at 100 a second had 24% refused, and 8% with the rate declared. Nothing was changed for that.
+- **Under a declared rate every call takes the node's lock and queue.** That wasn't timed.
