@@ -347,7 +347,7 @@ final class Voter implements Consensus.Owner {
 
     @Override
     public void apply(LogItem committed) {
-        shared.warmUp().onCommitted(committed.batch().length);
+        shared.warmUp().onCommitted(committed.batch().length, isLeader());
         replica.guarded(() -> {
             LazyApplier applier = requireNonNull(stateMachine);
             if (batcher != null) {

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -17,9 +18,15 @@ public final class WarmUp {
     /** About 1,000 checkouts a second. A cold node keeps up with fewer. */
     private static final long HEAVY_BYTES_PER_S = 640 << 10;
 
+    /** The first may have seen only a moment of the load. */
+    private static final int UPDATES_TO_MEASURE = 2;
+
     private final AtomicLong appliedBytes = new AtomicLong();
     private volatile boolean isUnderWay;
     private volatile boolean holdsBack;
+    private volatile boolean hasFollowed;
+    private volatile boolean hasLed;
+    private final AtomicInteger updatesAsFollower = new AtomicInteger();
     private long beganMs;
     private long updatedMs;
     private long lastBytesPerS;
@@ -38,13 +45,15 @@ public final class WarmUp {
         return isUnderWay;
     }
 
-    /** Whether this node should be given no leaders and no clients yet. */
+    /** Whether this node should be given no leaders and no clients yet. A follower first takes a second to measure the load. */
     public boolean holdsBack() {
-        return isUnderWay && holdsBack;
+        return isUnderWay && (holdsBack || (hasFollowed && !hasLed && updatesAsFollower.get() < UPDATES_TO_MEASURE));
     }
 
-    void onCommitted(int bytes) {
-        appliedBytes.addAndGet(bytes);
+    void onCommitted(int bytes, boolean asLeader) {
+if (!isUnderWay) {return;}
+ appliedBytes.addAndGet(bytes);
+if (asLeader) {hasLed = true;} else {hasFollowed = true;}
     }
 
     /** @param leads whether this node leads a shard that carries payments */
@@ -58,6 +67,7 @@ public final class WarmUp {
             end();
         }
         holdsBack = !leads && Math.max(bytesPerS, lastBytesPerS) >= HEAVY_BYTES_PER_S && nowMs - beganMs < MAX_HOLD_MS;
+        if (hasFollowed) {updatesAsFollower.incrementAndGet();}
         lastBytesPerS = bytesPerS;
         updatedMs = nowMs;
     }

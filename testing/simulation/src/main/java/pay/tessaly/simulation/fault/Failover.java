@@ -11,9 +11,13 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
-/** One node crashes, loses its power, is frozen or is cut off. Every shard must take writes again before a call to it is overdue, and its replicas must give the node up far sooner. */
+/** One node crashes, loses its power, is frozen or is cut off. Every shard must take writes again within two seconds, and its replicas must give the node up far sooner. */
 public final class Failover implements Scenario {
-    private static final long LIMIT_MS = 780;
+    private static final long LIMIT_MS = 2000;
+
+    /** Less than a call takes to be overdue. It holds unless a shard may just be being handed back to the victim. */
+    private static final long USUAL_LIMIT_MS = 780;
+
     private static final long CRASH_NOTICED_MS = 100;
     private static final long SILENCE_NOTICED_MS = 500;
 
@@ -22,6 +26,7 @@ public final class Failover implements Scenario {
     private final Machine victim;
     private Runnable cure = () -> {};
     private long noticedWithinMs = SILENCE_NOTICED_MS;
+    private long limitMs;
     private long slowestMs;
     private int waiting;
 
@@ -39,6 +44,9 @@ public final class Failover implements Scenario {
     }
 
     private void strike() {
+        boolean awaitsShard = world.placement().orElseThrow().shards().stream()
+                .anyMatch(shard -> shard.id() != Shard.DIRECTORY_ID && shard.node(shard.preferred()).equals(victim.name()) && !victim.leads(shard.id()));
+        limitMs = awaitsShard ? LIMIT_MS : USUAL_LIMIT_MS;
         Set<Machine> all = Set.copyOf(world.machines());
         switch (time.random().nextInt(4)) {
             case 3 -> {
@@ -98,7 +106,7 @@ public final class Failover implements Scenario {
             waiting--;
             slowestMs = Math.max(slowestMs, time.nowMs() - struckMs);
             Violation.unless(
-                    reply.isSuccess() && slowestMs <= LIMIT_MS, "%d ms after %s went: %s", slowestMs, victim, reply);
+                    reply.isSuccess() && slowestMs <= limitMs, "%d ms after %s went: %s", slowestMs, victim, reply);
         });
     }
 

@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.split;
 
+import pay.tessaly.cluster.placement.Split;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.simulation.check.TrueOwners;
@@ -10,7 +12,7 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /**
- * A parent's leader is deposed early, just as its child is ready for its ids. A child waits for no lease, so the successor must keep
+ * A parent's leader is deposed early, just before its child is ready for its ids. A child waits for no lease, so the successor must keep
  * the ids until the old leader's has ended.
  */
 public final class SplitInALease implements Scenario {
@@ -26,14 +28,15 @@ public final class SplitInALease implements Scenario {
     public void inspect() {
         Splitter splitter = Splitter.onDemand(world);
         splitter.askFor(2);
-        await(SplitAmbush.CHILD, Ownership::hasCaughtUp);
+        // Any later, the old leader might have given the ids up itself.
+await(() -> world.placement().orElseThrow().splits().isAt(SplitAmbush.CHILD, Split.Stage.FILLING));
         Machine deposed = world.machines().stream()
                 .filter(each -> each.leads(SplitAmbush.PARENT))
                 .findFirst()
                 .orElseGet(world::anyMachine);
         Runnable cure = FalseDeath.of(deposed, world);
 
-        await(SplitAmbush.PARENT, ownership -> ownership.lastHeir() == SplitAmbush.CHILD);
+        await(() -> TrueOwners.anyReplica(world, SplitAmbush.PARENT, ownership -> ownership.lastHeir() == SplitAmbush.CHILD));
         boolean isReplaced =
                 world.machines().stream().anyMatch(each -> each != deposed && each.leads(SplitAmbush.PARENT));
         Violation.unless(
@@ -43,9 +46,9 @@ public final class SplitInALease implements Scenario {
         splitter.await();
     }
 
-    private void await(int shard, Predicate<Ownership> state) {
+    private void await(BooleanSupplier condition) {
         long deadlineMs = world.time().nowMs() + PATIENCE_MS;
-        while (!TrueOwners.anyReplica(world, shard, state)) {
+        while (!condition.getAsBoolean()) {
             Violation.unless(world.time().nowMs() < deadlineMs, "the split stands still: %s", world);
             world.time().passMs(1);
         }
