@@ -41,11 +41,12 @@ Three rules needed scripts of their own, and have their bugs in `old-leases.sh`.
 | Rule | The script | Found at seed |
 | --- | --- | --- |
 | No hand-over within the old lease | With three replicas the votes cover it, and 160 seeds missed its removal. With five, the heir is elected by two that never counted that lease | 12 |
-| No split within it | The parent's leader is deposed just as its child has caught up | 1 |
+| No split within it | The parent's leader is deposed while its child fills. A later strike raised a false alarm, most likely since the old leader had given the ids up itself | 1 |
 | Proofs count from its end | An operator fails a payout of which the successor has sent no copy. A first version demanded only the gateway's 32 s, and missed the bug, since the code adds 2 s for a request to leave | 1 |
 
 **Nodes without a replica.** They still waited 800 ms for a silent leader, so 11 of 60 seeds of `failover` had a write of 750 to 1,000 ms. Such a node now probes the other replicas when the leader's connection closes,
 or after twice its slowest recent answer, and 275 ms at least. While they elect, it doesn't follow their word back to the suspect, which would cost a probe's 250 ms. None of 120 seeds then had a write over 500 ms, and the suite's limit went from 2,000 to 780.
+Of 500 more seeds, two took 826 and 895 ms. In both a shard was due to be handed back to the victim, and by our reading a hand-over to a dead node takes the library's 700 ms to fail. That isn't fixed, and such seeds keep the old limit.
 A reactor's very first call to a shard still waits 800 ms. It may be waiting for a connection, and in a large cold cluster probes would open two more. So the suite now reads each path before its fault.
 
 ## On real processes
@@ -82,6 +83,17 @@ Much of that was cold code, since no node had ever run an election or a take-ove
 | Added p99 of checkouts submitted 1 to 10 s later | 272; 142; 58 | 323; 45; 55 | |
 | Added p99 after the thaw | 274; 145; 69 | 313; 48; 56 | |
 | Seconds that the CPUs waited for the host | 295; 104; 0.5 | 182; 3.6; 0.6 | |
+
+The rest ran there at 3f346a30, with no older build beside them. The CPUs waited under 3 s for the host, nothing was refused, and the audits were clean.
+
+| | Measured | Aim |
+| --- | --- | --- |
+| A crash: slowest write | 119; 107 | 300 |
+| Added p99 of checkouts submitted 1 to 10 s later | 59; 47 | 100 |
+| The same of all that ended then, inherited ones too | 1,818; 1,717 | |
+| Added p99 in the rejoin | 52; 50 | 150 |
+| A rolling restart: added p99 | 58 | 150 |
+| `sale-node-down.json` at 25,000 on 12 cores: the p99 that its limit is on | 77 | 100 |
 
 **Each change by itself.** With early elections alone, one run on the shared machine had a slowest write of 232 ms, 1,928 at p99 with the inherited checkouts, and 112 in the rejoin. So the election gives the short wait.
 These runs can't tell what [taking calls over](inherited-calls.md) saves in time, beyond perhaps 100 to 200 ms for inherited checkouts. The builds also differ from 0.4.0 in their CPU for each checkout.

@@ -34,6 +34,12 @@ These ran in turn on a machine of their own, at 8c1a988c and e27055e0: a step to
 
 The aim was missed in the run whose host was busy. The workload is `sale.json` with `duration_s` 30 and a rate of 1 from its first second.
 
+**Without waiting for it.** A client that starts as soon as new nodes are ready cuts the rehearsal off after about 200 checkouts. In one run each of the step to 5,000 with `--cold`, nodes with the cache of `tpay train` refused none and added 330 ms at p99.
+Nodes without a cache refused 5% and added 3,121 ms, so there nothing has been gained. Neither meets the aim.
+
+**Capacity.** Two ramps of 3f346a30 ran side by side on a machine of their own, each on three one-core nodes. They reached 20,750 a second with the rehearsal and 16,750 without, and the CPUs waited 3 s for the host.
+That is one pair, and the two didn't change places, so the size of the gain is uncertain.
+
 ## The design
 
 | Question | Options | Chosen because |
@@ -59,4 +65,5 @@ Neither change has met [a large cold cluster](bugs/cold-cluster-misses-the-minut
 
 ## Tests
 
-The suite `warming-up` checks what a rehearsing node is given, and that nothing waits for it. Its four planted bugs are found within two seeds. `RehearsalIT` runs a real one. All other tests turn it off, or run without the optimizing compiler.
+The suite `warming-up` checks what a rehearsing node is given, and that nothing waits for it. Its four planted bugs are found within two seeds.
+One seed in ten found a node given its leaders too soon, which we put down to its not yet having measured the load. A rehearsing follower now holds back for its first second in any case, and 16 seeds pass. `RehearsalIT` runs a real one. All other tests turn it off, or run without the optimizing compiler.

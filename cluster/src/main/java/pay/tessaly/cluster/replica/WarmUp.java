@@ -51,9 +51,15 @@ public final class WarmUp {
     }
 
     void onCommitted(int bytes, boolean asLeader) {
-if (!isUnderWay) {return;}
- appliedBytes.addAndGet(bytes);
-if (asLeader) {hasLed = true;} else {hasFollowed = true;}
+        if (!isUnderWay) {
+            return;
+        }
+        appliedBytes.addAndGet(bytes);
+        if (asLeader) {
+            hasLed = true;
+        } else {
+            hasFollowed = true;
+        }
     }
 
     /** @param leads whether this node leads a shard that carries payments */
@@ -67,7 +73,9 @@ if (asLeader) {hasLed = true;} else {hasFollowed = true;}
             end();
         }
         holdsBack = !leads && Math.max(bytesPerS, lastBytesPerS) >= HEAVY_BYTES_PER_S && nowMs - beganMs < MAX_HOLD_MS;
-        if (hasFollowed) {updatesAsFollower.incrementAndGet();}
+        if (hasFollowed) {
+            updatesAsFollower.incrementAndGet();
+        }
         lastBytesPerS = bytesPerS;
         updatedMs = nowMs;
     }

@@ -45,7 +45,9 @@ public final class Failover implements Scenario {
 
     private void strike() {
         boolean awaitsShard = world.placement().orElseThrow().shards().stream()
-                .anyMatch(shard -> shard.id() != Shard.DIRECTORY_ID && shard.node(shard.preferred()).equals(victim.name()) && !victim.leads(shard.id()));
+                .anyMatch(shard -> shard.id() != Shard.DIRECTORY_ID
+                        && shard.node(shard.preferred()).equals(victim.name())
+                        && !victim.leads(shard.id()));
         limitMs = awaitsShard ? LIMIT_MS : USUAL_LIMIT_MS;
         Set<Machine> all = Set.copyOf(world.machines());
         switch (time.random().nextInt(4)) {

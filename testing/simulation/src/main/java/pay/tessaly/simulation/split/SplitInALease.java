@@ -1,9 +1,7 @@
 package pay.tessaly.simulation.split;
 
-import pay.tessaly.cluster.placement.Split;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import pay.tessaly.money.saga.Ownership;
+import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.simulation.check.TrueOwners;
 import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.world.Machine;
@@ -29,14 +27,15 @@ public final class SplitInALease implements Scenario {
         Splitter splitter = Splitter.onDemand(world);
         splitter.askFor(2);
         // Any later, the old leader might have given the ids up itself.
-await(() -> world.placement().orElseThrow().splits().isAt(SplitAmbush.CHILD, Split.Stage.FILLING));
+        await(() -> world.placement().orElseThrow().splits().isAt(SplitAmbush.CHILD, Split.Stage.FILLING));
         Machine deposed = world.machines().stream()
                 .filter(each -> each.leads(SplitAmbush.PARENT))
                 .findFirst()
                 .orElseGet(world::anyMachine);
         Runnable cure = FalseDeath.of(deposed, world);
 
-        await(() -> TrueOwners.anyReplica(world, SplitAmbush.PARENT, ownership -> ownership.lastHeir() == SplitAmbush.CHILD));
+        await(() -> TrueOwners.anyReplica(
+                world, SplitAmbush.PARENT, ownership -> ownership.lastHeir() == SplitAmbush.CHILD));
         boolean isReplaced =
                 world.machines().stream().anyMatch(each -> each != deposed && each.leads(SplitAmbush.PARENT));
         Violation.unless(
