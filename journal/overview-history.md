@@ -10,4 +10,4 @@
 | Only the directory's leader records | The history dies with that node |
 | Commit the overviews to a shard | A shard without a leader is one of the things to be shown |
 
-The node's command starts the recording, so the simulation's clusters don't record. A browser test kills the page's own node, and finds the earlier figures at another.
+The node's command starts the recording, so the simulation's suites don't record. That hid a mistake: a node that had waited some seconds for its cluster stopped at its first recording. `OverviewHistoryTest` now covers it. A browser test kills the page's own node, and finds the earlier figures at another.

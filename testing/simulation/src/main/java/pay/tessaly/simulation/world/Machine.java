@@ -343,6 +343,11 @@ public final class Machine {
         build = FeatureLevel.LATEST;
     }
 
+    /** Until it next stops. */
+    void recordOverviews() {
+        requireNonNull(server).overviews().start("http://" + name());
+    }
+
     /** For its next starts. */
     public void acceptDataLoss(boolean accepts) {
         acceptDataLoss = accepts;
