@@ -15,4 +15,4 @@ A node without checkouts also still had 21 to 50 late at one a second, where it 
 
 **With a declared `refund_rate` or `rate`,** the [budget](../gateway-budget.md) accepts only what can end in time, from the first refund on.
 
-**Tests.** In `StuckPaymentsTest`: `theirLimitShowsThoughNewRefundsTakeEachTurnAtFirst` and `theirLimitShowsAtANodeWithoutCheckouts`. With a declared rate, `refundsThatComeBeforeTheirDeclaredLimitShowsEndInTime`.
+**Tests.** In `StuckPaymentsTest`: `theirLimitShowsThoughNewRefundsTakeEachTurnAtFirst` and `theirLimitShowsAtANodeWithoutCheckouts`. With a declared rate, `refundsThatComeBeforeTheirDeclaredLimitShowsEndInTime`. Without one, `refundsThatComeBeforeTheirLimitShowsEndInTime` is expected to fail.

@@ -27,4 +27,4 @@ at the end of the queue it had 263 to 307 late. The lost callback was [a bug of 
 
 **With a declared `rate`,** the [budget](../gateway-budget.md) bounds the crowd from the first shopper on. It has also replaced `RefusalBursts`, since one node's refusals now count for all.
 
-**Tests.** `GatewayBudgetTest.aBurstOfRefusalsBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeADeclaredLimitShowedEndsInTime`.
+**Tests.** `GatewayBudgetTest.aBurstOfRefusalsBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeADeclaredLimitShowedEndsInTime`. Without a declared rate, `aCrowdFromBeforeTheLimitShowedEndsInTime` is expected to fail.

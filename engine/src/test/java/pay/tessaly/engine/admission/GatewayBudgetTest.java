@@ -120,6 +120,24 @@ class GatewayBudgetTest {
     }
 
     @Test
+    void aRunStartsSlowlyAndIsThenHeldBackNoMore() {
+        assertThat(budget.takeSpare(Work.RUN, 500, 0)).isEqualTo(30);
+        assertThat(budget.takeSpare(Work.RUN, 500, 0)).isZero();
+        count(Count.SETTLED, Priority.PAYOUT, 1000);
+        assertThat(budget.takeSpare(Work.RUN, 500, 0)).isEqualTo(500);
+    }
+
+    @Test
+    void aGatewayThatRefusesEverythingIsSaidToBeAtItsLimit() {
+        open(1000, Priority.CAPTURE, State.OVERDUE);
+        send(1000, 1000);
+        for (int i = 0; i < 1000; i++) {
+            budget.enqueue(Priority.CAPTURE, true, loop, () -> {});
+        }
+        assertThat(ask(Work.CHECKOUT)).contains("rate limit");
+    }
+
+    @Test
     void aNodeThatHearsNoOwnerKeepsItsShareForAWhile() {
         limitTo100();
         loop.nowMs += 30_000;

@@ -153,6 +153,16 @@ class ShopperDeadlinesTest extends ShopWorld {
         List<Reply> waiting = offerShoppers(1000, 20, 1);
         time.passMs(28_000);
         assertThat(waiting).hasSizeGreaterThan(100);
+        expectAllToEndAtASmallGateway(waiting);
+    }
+
+    @Test
+    @ExpectedToFail(value = "passed-shoppers-wait-minutes", withExceptions = AssertionError.class)
+    void aCrowdFromBeforeTheLimitShowedEndsInTime() {
+        expectAllToEndAtASmallGateway(challengeMany(1000, 600));
+    }
+
+    private void expectAllToEndAtASmallGateway(List<Reply> waiting) {
         front.limit(20);
         waiting.forEach(each -> press(each, "pass"));
         time.passMs(60_000);

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -180,6 +181,12 @@ class StuckPaymentsTest extends ShopWorld {
     @Test
     void refundsThatComeBeforeTheirDeclaredLimitShowsEndInTime() {
         declare("refund_rate", 1);
+        refundsThatComeBeforeTheirLimitShowsEndInTime();
+    }
+
+    @Test
+    @ExpectedToFail(value = "burst-of-refunds-ends-late", withExceptions = AssertionError.class)
+    void refundsThatComeBeforeTheirLimitShowsEndInTime() {
         shop.sell(100, 6000);
         takeOneRefundEvery(1000);
         Refunds refunds = askForRefunds(200, 0);
