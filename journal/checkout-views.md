@@ -62,6 +62,9 @@ so the ratio isn't this page's alone. **It misses the aim of 2.**
 | 2 | 17,667 | 10,833 | 1.63 | 12,333 and 7,167 | 270 and 230 |
 | 3 | 19,000 | 10,500 | 1.81 | 13,000 and none | 240 and 970 |
 
+One more pair ran side by side, against d31d7408, the build before that work. **It shows almost no gain by the ramp's own figure:** 16,567 against 16,100, with waits of 1,520 and 1,910 ms. The new build's ramp ended at a dip of two seconds, whose cause we didn't find.
+At 16,100 a second it added 49 ms at the median, against 422. Its best three seconds accepted 20,079 a second, against 15,535, and it stayed within 100 ms up to 12,367, against 8,167.
+
 At 18,000 a second a checkout takes 140 us, of which no stage has over 18. The node that reads the feed takes 7% more than the others, and so sets the limit.
 
 ## What failed
