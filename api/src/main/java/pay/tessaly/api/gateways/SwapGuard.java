@@ -12,6 +12,7 @@ import pay.tessaly.engine.gateway.AccountReader.Reading;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.money.saga.Saga;
 
 /** Lets a gateway's address or key change only within its account, and gives no account two names. Either could move money twice. */
@@ -19,6 +20,12 @@ record SwapGuard(Exchange exchange, GatewayLinks links) {
     /** @param before null for a new gateway */
     void check(@Nullable GatewayEntry before, GatewayEntry after, Runnable then) {
         if (after.state() == GatewayEntry.State.CLOSED && (before == null || before.state() != after.state())) {
+            if (before == null || !LaterGateways.mayBeClosed(before, exchange.placement())) {
+                throw new Problem(
+                        409,
+                        "gateway_in_use",
+                        "only a retired gateway can be closed, and during a restore only one that was retired in the backup");
+            }
             read(after, reading -> {
                 if (reading.account() != null) {
                     throw new Problem(

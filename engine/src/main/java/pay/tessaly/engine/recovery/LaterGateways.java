@@ -1,10 +1,14 @@
 package pay.tessaly.engine.recovery;
 
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.metrics.LastBackup;
 
 /**
@@ -26,6 +30,8 @@ public final class LaterGateways {
 
     private static final String OPEN = "open";
 
+    private static final String RETIRED_IN_BACKUP = "restore-retired";
+
     public static final Map<String, String> ONCE_BACKED_UP = Map.of(EXPECTED, AWAITS_BACKUP);
     public static final Map<String, String> FROM_NOW_ON = Map.of(EXPECTED, ALLOWED);
     public static final Map<String, String> NAMED = Map.of(QUESTION, "answered");
@@ -46,7 +52,22 @@ public final class LaterGateways {
 
     /** The settings of a cluster that is restored from this one, and has lost its latest changes. */
     public static Map<String, String> afterRestoreOf(Placement old) {
-        return Map.of(QUESTION, areExpected(old) || areInDoubt(old) ? OPEN : "");
+        String idle = GatewayRoster.of(old).all().stream()
+                .filter(gateway -> mayBeClosed(gateway, old))
+                .map(gateway -> Integer.toString(gateway.place()))
+                .collect(Collectors.joining(","));
+        return Map.of(QUESTION, areExpected(old) || areInDoubt(old) ? OPEN : "", RETIRED_IN_BACKUP, idle);
+    }
+
+    /** A closed account looks like an outage. So until a restore is finished, it passes over none that the lost cluster still used. */
+    public static boolean mayBeClosed(GatewayEntry gateway, Placement placement) {
+        return gateway.isRetired()
+                && (RecoveryStage.of(placement) == RecoveryStage.LIVE
+                        || List.of(placement
+                                        .settings()
+                                        .getOrDefault(RETIRED_IN_BACKUP, "")
+                                        .split(",", -1))
+                                .contains(Integer.toString(gateway.place())));
     }
 
     /** While they are, no search proves that a payment wasn't made. */

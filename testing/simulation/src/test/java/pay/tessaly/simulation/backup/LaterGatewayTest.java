@@ -79,6 +79,7 @@ class LaterGatewayTest {
         addB();
         assertThat(setB("retired").status()).isEqualTo(200);
         assertThat(setB("closed").text("code")).isEqualTo("account_open");
+        time.passMs(2000);
         Backup backup = backUp();
         assertThat(order(ORDER.formatted("")).text("status")).isEqualTo("completed");
         world.gateways().get(1).intercept(_ -> new Response(401, Headers.of(), new byte[0]));
@@ -94,6 +95,19 @@ class LaterGatewayTest {
         assertThat(order(ORDER.formatted("")).text("status")).isEqualTo("completed");
         assertThat(payOut().text("status")).isEqualTo("paid");
         assertOneCaptureAndOnePayout();
+    }
+
+    @Test
+    void aGatewayThatWasInUseCannotBeClosedDuringItsOutage() {
+        addB();
+        Backup backup = backUp();
+        sellAndPayAtB();
+        world.gateways().get(1).intercept(_ -> new Response(503, Headers.of(), new byte[0]));
+
+        restore(backup);
+        assertThat(setB("closed").text("code")).isEqualTo("gateway_in_use");
+        assertThat(setB("retired").status()).isEqualTo(200);
+        assertThat(setB("closed").text("code")).isEqualTo("gateway_in_use");
     }
 
     private void sellAndPayAtB() {
