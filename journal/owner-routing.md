@@ -10,3 +10,14 @@
 | The load tool's default | To the owner; **to any node** | Most clients are behind a balancer, so those figures come first |
 
 The client may use none of the product's code, so `Owners` states the two hashes of an id again. `OwnersTest` compares it with the placement after splits.
+
+## Measured
+
+These are single runs of `sale.json` at 12,000 a second on three one-core nodes, on a shared machine. The CPUs waited under 0.3 s for the host, and the audits were clean.
+
+| Clients | us a checkout | Saved, p50 in ms | Added p50 / p99, ms |
+| --- | --- | --- | --- |
+| Ordinary | 243; 227 | 12.6; 11.1 | 38 / 169; 33 / 128 |
+| To the owner | 232 | 8.7 | 31 / 134 |
+
+So no saving of CPU shows at this size and rate, and a submit is perhaps 3 ms quicker. The gain should be larger on many machines, where packets are dear. That hasn't been run.

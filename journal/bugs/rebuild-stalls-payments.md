@@ -45,6 +45,9 @@ its history had gathered since the last one. The log's next write waited behind 
 **Fix.** A history is synced after each quarter of a log segment, which is 4 MiB, and a node's shards take turns at that (`SyncTurns`). Slices alone wouldn't do, since a restart replays all shards at once. Nothing is slowed on purpose.
 Over 21 seeds each, the longest stall is now 0.4 to 0.9 s after a restart, and 0.3 to 1.0 s in a rebuild.
 
+**A false relapse.** One seed later stalled for 3.0 s. Its trace had five slices reach the device in one millisecond, each in its turn. The simulation blocks only six threads at once, and let a further one go on after it had booked the device's time.
+Such a sync now always blocks, and that seed stalls for 1.2 s.
+
 **Limit.** The slice is fixed. One that shrank with the time of a sync would starve the history on a disk whose syncs are slow at any size. So a device that writes under about 8 MB a second can still hold the log up for half a second.
 A checkpoint's image is still one sync. The run of 21 GB wasn't repeated.
 

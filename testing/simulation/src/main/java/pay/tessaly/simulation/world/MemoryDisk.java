@@ -239,7 +239,7 @@ public final class MemoryDisk implements Disk {
                 throw new FailedSync();
             }
             if (syncCostUs != null) {
-                requireNonNull(user).block(syncCostUs.applyAsLong(file.unsyncedBytes()));
+                requireNonNull(user).blockForDevice(syncCostUs.applyAsLong(file.unsyncedBytes()));
             }
             file.sync();
         }

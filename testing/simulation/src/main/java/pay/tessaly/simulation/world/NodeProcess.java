@@ -75,8 +75,17 @@ final class NodeProcess {
 
     /** Called inside a disk operation: the rest of the world goes on meanwhile. */
     void block(long durationUs) {
+        block(durationUs, MAX_BLOCKED_THREADS);
+    }
+
+    /** For a device that has booked this time. A thread that went on at once could book more, as no real one can. */
+    void blockForDevice(long durationUs) {
+        block(durationUs, durationUs > 0 ? Integer.MAX_VALUE : MAX_BLOCKED_THREADS);
+    }
+
+    private void block(long durationUs, int mostBlocked) {
         Strand blocked = running;
-        if (blocked != null && blocked.mayBlock && time.blockedThreads < MAX_BLOCKED_THREADS) {
+        if (blocked != null && blocked.mayBlock && time.blockedThreads < mostBlocked) {
             time.blockedThreads++;
             running = null;
             time.passUs(durationUs);
