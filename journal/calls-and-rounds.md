@@ -56,3 +56,21 @@ All rows are `sale.json` at 25,000 on three nodes of two cores. The nodes' CPUs 
 **One round for all of a reactor's shards.** The tick already gives those rounds one packet for each peer and one sync. What is left for each shard is MicroRaft's own work, and all of batching and Raft is 4 us when saturated.
 
 **The request straight from the packed checkout.** Finding the checkout and making its captures' records is 1.4 us, since it is read as a view of its bytes.
+
+## The whole, on a machine of its own
+
+An AMD EPYC with 32 vCPUs, c22e4786, and the workloads as they are. One run each, with clean audits.
+
+| Run | Result | The time that the CPUs waited for the host |
+| --- | --- | --- |
+| 25,000 on 6 cores | All accepted, but **144 ms** at p99, and 45 at p50. 5.3 cores | 2.1 s |
+| 50,000 on 12 cores | All accepted, but **161 ms** at p99, and 62 at p50. 10.5 cores, and the tools 8.4 of 20 | 11.6 s |
+| A ramp on 3 cores | 21,350 a second, at 135 us | 0.4 s |
+| The floor on 3 cores, at 28,000. Not audited | 102 us, so the product takes 1.32 times as much | 0.3 s |
+| `overload.json` at 21,350 | Passes. It completed 21,360 a second, which is 112% of what that capacity completes. The nodes were 99% busy, and refusals ended within 4 s | 0.4 s |
+| 924fdae4, 25,000 on 6, cut to 60 s | 54% accepted | 169 s |
+| 924fdae4, 50,000 on 12, cut to 60 s, twice | 26% and 76% accepted | 1,562 and 903 s |
+
+**Both rows with a limit on p99 are missed,** though the short runs on the Xeon passed the first. The nodes are 88% busy here, where they were 80% there, and their pauses are no longer than 20 ms as a rule. So the next step is less CPU, about a tenth.
+
+**Overloaded nodes accept more than the ramp finds:** about 24,000 a second, beside 46,000 refusals. Their batches are larger and their JVMs older then. How much each of those counts wasn't measured.
