@@ -25,10 +25,12 @@ Every audit was clean. No earlier build was run in this way.
 | 17,333 | 14,049 | 91% | 287, 494 | 5 | 12, 0.4 |
 | 20,533 | 15,603 | **85%** | 219, 302 | 5 | 0.6, 0.3 |
 
-**The aim of 90% is missed by five points** in the only pair whose ramp had a quiet host. The other two ramps found too low a capacity. From 5 s after the load fell, all three runs accepted every checkout,
+**The aim of 90% was missed by five points** in the only pair whose ramp had a quiet host. The other two ramps found too low a capacity. From 5 s after the load fell, all three runs accepted every checkout,
 though the first still had a submit's p99 at 125 ms, where the limit is 100.
 
 In the last run the nodes were 93 to 96% busy, so about a third of the loss is idle time: intake swings, since two thirds of a checkout's cost come a second after it is let in.
 The rest is, by our estimate, some 5 us for each refusal. Its share grows whenever a checkout gets cheaper.
+
+That explanation of the idle time was wrong. [Once followers applied in spare time](calls-and-rounds.md), the nodes were 99% busy, and a run met the aim.
 
 The suite `flood` checks that a refused order is never saved, and that reads go on. Five other suites missed that planted bug in four seeds each.
