@@ -45,10 +45,6 @@ public final class JsonBuffer {
         return close('}');
     }
 
-    public JsonBuffer writeStartArray() {
-        return open('[');
-    }
-
     public JsonBuffer writeEndArray() {
         return close(']');
     }

@@ -274,6 +274,14 @@ class JsonFuzzTest {
                             text(random),
                             json::writeStringProperty,
                             (name, text) -> ours.writeStringProperty(Text.of(name), Text.of(text)));
+                case 7, 8 -> {
+                    item(text(random), json::writeArrayPropertyStart, ours::writeArrayPropertyStart);
+                    for (int left = random.nextInt(4); left > 0; left--) {
+                        value(depth + 1);
+                    }
+                    json.writeEndArray();
+                    ours.writeEndArray();
+                }
                 default -> {
                     String name = text(random);
                     json.writeName(name);
@@ -295,7 +303,7 @@ class JsonFuzzTest {
         }
 
         void value(int depth) {
-            switch (random.nextInt(depth < 3 ? 10 : 7)) {
+            switch (random.nextInt(depth < 3 ? 8 : 7)) {
                 case 0 -> item((String) null, json::writeString, ours::writeString);
                 case 1 -> item(random.nextLong() >> random.nextInt(64), json::writeNumber, ours::writeNumber);
                 case 2 ->
@@ -306,16 +314,7 @@ class JsonFuzzTest {
                 case 3 -> item(Map.of(text(random), List.of(1, text(random))), json::writePOJO, ours::writePOJO);
                 case 4, 5, 6 ->
                     item(text(random).repeat(random.nextInt(200) == 0 ? 100 : 1), json::writeString, ours::writeString);
-                case 7 -> object(depth + 1);
-                default -> {
-                    json.writeStartArray();
-                    ours.writeStartArray();
-                    for (int left = random.nextInt(4); left > 0; left--) {
-                        value(depth + 1);
-                    }
-                    json.writeEndArray();
-                    ours.writeEndArray();
-                }
+                default -> object(depth + 1);
             }
         }
     }
