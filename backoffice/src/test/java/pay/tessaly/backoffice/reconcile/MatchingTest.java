@@ -210,7 +210,7 @@ class MatchingTest {
                 .isEqualTo(state.atGateway().of("USD"))
                 .isEqualTo(cameBack - 5);
         assertThat(balance(Account.CLEARING)).isEqualTo(5 - cameBack - Split.MAX_AMOUNT);
-        assertFailuresAddUpTo(cameBack, early);
+        assertFailuresAddUpTo(cameBack, OF_S, early);
     }
 
     @ParameterizedTest
@@ -230,7 +230,7 @@ class MatchingTest {
                 .isEqualTo(state.atGateway().of("USD"))
                 .isZero();
         assertThat(balance(Account.CLEARING)).isEqualTo(-Split.MAX_AMOUNT);
-        assertFailuresAddUpTo(5, early);
+        assertFailuresAddUpTo(5, 0, early);
     }
 
     @Test
@@ -242,9 +242,7 @@ class MatchingTest {
 
         assertThat(breaks()).containsExactly("MISSING_IN_LEDGER OPEN", "MISSING_IN_LEDGER OPEN");
         assertThat(balance(Account.CLEARING)).isEqualTo(-Split.MAX_AMOUNT);
-        FailureTotals totals = new FailureTotals(state, 2);
-        totals.work();
-        assertThat(totals.of(1).of("USD")).isEqualTo(5);
+        assertFailuresAddUpTo(5, 1, new FailureTotals(state, feeds.size()));
     }
 
     @ParameterizedTest
@@ -268,7 +266,7 @@ class MatchingTest {
                 .isEqualTo(-5);
         assertThat(balance(Account.CLEARING)).isEqualTo(5 - Split.MAX_AMOUNT);
         assertThat(balance(Account.WRITE_OFFS)).isZero();
-        assertFailuresAddUpTo(0, early);
+        assertFailuresAddUpTo(0, 0, early);
     }
 
     @Test
@@ -283,14 +281,15 @@ class MatchingTest {
         state.apply(new ReconcileCommand.TakeBack(failure("op_p", 5), ref("p")), nowMs);
 
         assertThat(breaks()).containsExactly("DUPLICATE OPEN");
-        assertFailuresAddUpTo(5, new FailureTotals(state, feeds.size()));
+        assertFailuresAddUpTo(5, OF_S, new FailureTotals(state, feeds.size()));
     }
 
-    /** Both for a leader that has counted some already, and for a new one. */
-    private void assertFailuresAddUpTo(long net, FailureTotals earlier) {
+    /** Both for a leader that has counted some already, and for a new one. The other gateway has none. */
+    private void assertFailuresAddUpTo(long net, int gateway, FailureTotals earlier) {
         for (FailureTotals totals : List.of(earlier, new FailureTotals(state, feeds.size()))) {
             totals.work();
-            assertThat(totals.of(0).of("USD").add(totals.of(1).of("USD"))).isEqualTo(net);
+            assertThat(totals.of(gateway).of("USD")).isEqualTo(net);
+            assertThat(totals.of(1 - gateway).of("USD")).isZero();
         }
     }
 
@@ -306,6 +305,19 @@ class MatchingTest {
         assertThat(balance(Account.CLEARING)).isEqualTo(-Split.MAX_AMOUNT);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 30", "1, 0", "1, 30"})
+    void andThatFailureCountsAtTheGatewayOfItsRows(int gateway, int secondsApart) {
+        upgrade();
+        list(gateway, "p");
+        pass(secondsApart);
+        feeds.get(gateway).add(new Settlements.Row(2, failure("op_p", 5), REFERENCES.reference(ref("p"))));
+        pass(30);
+
+        assertThat(state.breaks().openCount()).isZero();
+        assertFailuresAddUpTo(5, gateway, new FailureTotals(state, feeds.size()));
+    }
+
     @Test
     void aFailureThatIsABreakCountsInTheGatewaysBalance() {
         upgrade();
@@ -314,7 +326,7 @@ class MatchingTest {
 
         FailureTotals totals = new FailureTotals(state, feeds.size());
         assertThat(totals.work()).isFalse();
-        assertThat(totals.of(0).of("USD").add(totals.of(1).of("USD"))).isEqualTo(5);
+        assertFailuresAddUpTo(5, 0, totals);
     }
 
     @Test

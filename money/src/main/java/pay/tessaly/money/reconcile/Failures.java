@@ -43,7 +43,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
                 : null;
         if (lacking != null && isRowOf(decline, lacking.either())) {
             state.raise(lacking.recordOnly(), nowMs);
-            takeRow(decline, lacking.seller(), nowMs);
+            takeRow(decline, lacking, nowMs);
         }
     }
 
@@ -90,7 +90,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
             return false;
         }
         state.countOnBothSides(found.either());
-        takeRow(decline, found.seller(), nowMs);
+        takeRow(decline, found, nowMs);
         return true;
     }
 
@@ -113,11 +113,12 @@ record Failures(Reconciliation state) implements Declines.Booker {
         return state.isNew(Movement.failureOf(decline), decline.ref());
     }
 
-    private void takeRow(Decline decline, String rowsSeller, long nowMs) {
+    /** No saga has the operation, so only its row tells at which gateway it failed. Below V0_5 a row names none. */
+    private void takeRow(Decline decline, Difference row, long nowMs) {
         OperationRef ref = decline.ref();
-        String seller = rowsSeller.isEmpty() ? state.books().sellerOf(ref) : rowsSeller;
+        String seller = row.seller().isEmpty() ? state.books().sellerOf(ref) : row.seller();
         boolean isSilent = state.books().stepOf(ref) != null || mayAwaitSagas();
-        state.record(Movement.failureOf(decline), ref, seller, isSilent, nowMs);
+        state.record(Movement.failureOf(decline), ref, seller, row.gateway(), isSilent, nowMs);
         declines().save(decline, Row.TAKEN_UNPOSTED);
     }
 

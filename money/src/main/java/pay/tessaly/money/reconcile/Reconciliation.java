@@ -290,7 +290,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         ShardHistory.Item listed = LateFact.find(history, fact.id(), parent.owner(), books.level());
         boolean mayWait = fact.type().isFailure() && failures.awaitsEndOfSaga(parent);
         if (listed == null) {
-            record(fact, parent, seller, mayWait, nowMs);
+            record(fact, parent, seller, books.gatewayOf(parent), mayWait, nowMs);
         } else {
             LateFact unposted = LateFact.read(listed.value());
             boolean isUntold = inheritedFailures.containsKey(listed.key())
@@ -350,12 +350,13 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         }
     }
 
-    void record(Movement fact, OperationRef parent, String seller, boolean isSilent, long nowMs) {
+    void record(
+            Movement fact, OperationRef parent, String seller, GatewayNumber gateway, boolean isSilent, long nowMs) {
         boolean namesTransfer = fact.type().isFailure()
                 ? parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND
                 : fact.type() == Movement.Type.PAYOUT_RETURN && books.level().atLeast(FeatureLevel.V0_5);
         record(
-                new Booked(fact, checkoutOf(parent), seller, books.gatewayOf(parent)),
+                new Booked(fact, checkoutOf(parent), seller, gateway),
                 0,
                 namesTransfer ? parent.part() : "",
                 isSilent,
