@@ -1,9 +1,16 @@
 package pay.tessaly.engine.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.ByteArrayInputStream;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -25,21 +32,35 @@ public record FeedPage(int columns, List<Cells> records, boolean isWhole, boolea
     /** Stands for an answer that doesn't start with the feed's header. */
     private static final FeedPage NO_FEED = new FeedPage(0, List.of(), false, false);
 
+    /** Half of a character, which starts no cell. */
+    private static final char NO_QUOTE = Character.MIN_LOW_SURROGATE;
+
     public static FeedPage parse(byte[] csv, long afterSeq) {
         Encoder cells = new Encoder(csv.length + Long.BYTES);
+        CellWriter writer = new CellWriter(cells);
         IntArrayList ends = new IntArrayList();
-        CsvRecords reader = new CsvRecords(csv, true, cells);
-        Cells record = reader.next();
-        String[] header = record == null ? new String[0] : record.texts();
-        if (!COLUMNS.equals(Arrays.asList(Arrays.copyOf(header, COLUMNS.size())))) {
-            return NO_FEED;
+        int columns = 0;
+        boolean isWhole = true;
+        try {
+            Iterator<Cells> reader = open(csv, '"', writer);
+            String[] header = reader.hasNext() ? reader.next().texts() : new String[0];
+            if (!COLUMNS.equals(Arrays.asList(Arrays.copyOf(header, COLUMNS.size())))) {
+                return NO_FEED;
+            }
+            columns = header.length;
+            do {
+                ends.add(cells.size());
+                if (!reader.hasNext()) {
+                    break;
+                }
+                isWhole = reader.next().hasSeq(afterSeq + ends.size());
+            } while (isWhole);
+        } catch (CsvParseException _) {
+            isWhole = false;
         }
-        do {
-            ends.add(cells.size());
-            record = reader.next();
-        } while (record != null && record.hasSeq(afterSeq + ends.size()));
-        boolean isWhole = record == null && !reader.isBroken();
-        return new FeedPage(header.length, between(ends, cells.array()), isWhole, isWhole && !reader.hasQuotes());
+        return columns == 0
+                ? NO_FEED
+                : new FeedPage(columns, between(ends, cells.array()), isWhole, isWhole && !writer.hasQuotes());
     }
 
     private static List<Cells> between(IntArrayList ends, byte[] cells) {
@@ -61,27 +82,41 @@ public record FeedPage(int columns, List<Cells> records, boolean isWhole, boolea
      * in a cell, where it becomes a space. If its quotes make no sense, they are left out.
      */
     static Cells parseOneRow(byte[] csv, long seq) {
-        Cells cells = Cells.of(joinLines(csv, true));
+        Cells cells = Cells.of(joinLines(csv, '"'));
         return cells.hasSeq(seq)
                 ? cells
-                : Cells.of(joinLines(csv, false).stream()
+                : Cells.of(joinLines(csv, NO_QUOTE).stream()
                         .map(cell -> cell.replace("\"", ""))
                         .toList());
     }
 
     /** It gives no cell if they aren't valid CSV. */
-    private static List<String> joinLines(byte[] csv, boolean heedsQuotes) {
+    private static List<String> joinLines(byte[] csv, char quote) {
         List<String> cells = new ArrayList<>();
-        CsvRecords reader = new CsvRecords(csv, heedsQuotes, new Encoder());
-        reader.next();
-        for (Cells record = reader.next(); record != null; record = reader.next()) {
-            String[] line = record.texts();
-            if (!cells.isEmpty()) {
-                line[0] = cells.removeLast() + ' ' + line[0];
-            }
-            cells.addAll(Arrays.asList(line));
+        try {
+            Iterator<Cells> reader = open(csv, quote, new CellWriter(new Encoder()));
+            reader.next();
+            reader.forEachRemaining(record -> {
+                String[] line = record.texts();
+                if (!cells.isEmpty()) {
+                    line[0] = cells.removeLast() + ' ' + line[0];
+                }
+                cells.addAll(Arrays.asList(line));
+            });
+            return cells;
+        } catch (CsvParseException _) {
+            return List.of();
         }
-        return reader.isBroken() ? List.of() : cells;
+    }
+
+    private static Iterator<Cells> open(byte[] csv, char quote, CellWriter writer) {
+        return CsvReader.builder()
+                .detectBomHeader(true)
+                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                .quoteCharacter(quote)
+                .build(writer, new ByteArrayInputStream(csv), UTF_8)
+                .iterator();
     }
 
     /**
