@@ -4,7 +4,7 @@
 [a text that imitates a row](bugs/unquoted-text-forges-a-row.md), [an adapter that caps its pages](bugs/capped-feed-passes-on-a-short-account.md), and [a page that a proxy has cut between rows](bugs/cut-first-row-books-the-feed-again.md).
 One decision also rested on a regular expression over the parser's own error text.
 
-**Choice.** Each page is parsed as plain CSV, at first by FastCSV and now [on its bytes](#on-bytes), and the gateway is asked for the facts that the page lacks.
+**Choice.** Each page is parsed as plain CSV, by FastCSV, and the gateway is asked for the facts that the page lacks.
 
 - A false or a swallowed row puts the next `seq` out of order, unless it is in the last record. So that record is asked for alone, and vouches for the page. If it differs, the reader steps back until one agrees.
 - Two texts can hide a row and imitate it. Two lines then start with its `seq`, so it and the row before it are asked for alone too.
@@ -59,8 +59,8 @@ Each cell is now copied once more, and still becomes a string. What survives a c
 
 One node reads the whole feed. On three nodes of one core that made it 9% busier than the others, and the busiest node sets the capacity. Each row went from bytes to characters, to cells, to six strings and back to bytes.
 
-`CsvRecords` now cuts the page's bytes into cells, and a `Row` is its binary form, written straight from them. There is still one parser, one set of rules for a row and one reader of references, and every row takes them.
-The parser agreed with FastCSV on 1.2 million random texts, which had stray quotes, invalid UTF-8 and five kinds of byte order mark.
+A `Row` is now its binary form, written straight from the cells. There is still one parser, one set of rules for a row and one reader of references, and every row takes them.
+All builds in the table but the first also had [a parser of our own](#a-parser-of-our-own), which is gone.
 
 | | A warm thread, ns a row | Of which the CSV | Bytes allocated | In the cluster, the reader's extra µs a checkout |
 | --- | --- | --- | --- | --- |
@@ -75,6 +75,20 @@ We expected 150 ns a row, and got 600. The profile is now flat, with no method o
 Its run in the cluster was as bad as the first. The compilers were still busy in it, and the samples looked like code that had yet to be optimized, but we didn't confirm that.
 
 Dealing the pages to several nodes wasn't built. It would move about 2 of the remaining 3.4 µs, add a copy of each page over the network, and let the loss of any of those nodes delay the feed.
+
+## A parser of our own
+
+`CsvRecords` (3b1401ee, 137 lines) cut a page's bytes into cells without making characters of them. It agreed with FastCSV on 1.2 million random texts, which had stray quotes, invalid UTF-8 and five kinds of byte order mark.
+To see its gain alone, two builds that differed only in the parser ran in turn, three times each, on cores of their own in a busy machine.
+
+| ns a row | `CsvRecords` | **FastCSV** |
+| --- | --- | --- |
+| The warm thread above | 1,107, 804, 851 | 1,130, 1,302, 921 |
+| Of which the CSV | 243, 198, 201 | 428, 488, 354 |
+| The reader in `MatchingCostBenchmark`, which reads 60 pages where that thread reads 300 | 873, 960, 712 | 851, 783, 784 |
+
+It saved about 230 ns a row, or under 1 µs for a checkout of four rows, and the second benchmark doesn't show even that. The cluster's runs above differ among themselves by more.
+For that the product had two CSV parsers, since settlement files need the library anyway, and one of them was ours to keep right. So it lost. The cluster wasn't measured again without it.
 
 ## What went wrong
 
