@@ -15,7 +15,7 @@ import pay.tessaly.simulation.world.World;
 public final class Failover implements Scenario {
     private static final long LIMIT_MS = 2000;
 
-    /** Less than a call takes to be overdue. It holds unless a shard may just be being handed back to the victim. */
+    /** Less than a call takes to be overdue. It holds for primed nodes, unless a shard may just be being handed back to the victim. */
     private static final long USUAL_LIMIT_MS = 780;
 
     private static final long CRASH_NOTICED_MS = 100;
@@ -24,6 +24,10 @@ public final class Failover implements Scenario {
     private final World world;
     private final Timeline time;
     private final Machine victim;
+
+    /** Whether each node first reads what it will write. A reactor is patient with a shard that it has never heard from. */
+    private final boolean isPrimed;
+
     private Runnable cure = () -> {};
     private long noticedWithinMs = SILENCE_NOTICED_MS;
     private long limitMs;
@@ -34,8 +38,8 @@ public final class Failover implements Scenario {
         this.world = world;
         time = world.time();
         victim = world.anyMachine();
-        // A reactor is patient with a shard that it has never heard from.
-        for (int atMs = 0; atMs < 400; atMs += 20) {
+        isPrimed = time.random().nextBoolean();
+        for (int atMs = 0; isPrimed && atMs < 400; atMs += 20) {
             time.afterMs(
                     atMs,
                     () -> forEachWrite((machine, path) -> world.client().call(machine, "GET", path, "", _ -> {})));
@@ -48,7 +52,8 @@ public final class Failover implements Scenario {
                 .anyMatch(shard -> shard.id() != Shard.DIRECTORY_ID
                         && shard.node(shard.preferred()).equals(victim.name())
                         && !victim.leads(shard.id()));
-        limitMs = awaitsShard ? LIMIT_MS : USUAL_LIMIT_MS;
+        limitMs = isPrimed && !awaitsShard ? USUAL_LIMIT_MS : LIMIT_MS;
+        time.count(isPrimed ? "primed failovers" : "unprimed failovers", 1);
         Set<Machine> all = Set.copyOf(world.machines());
         switch (time.random().nextInt(4)) {
             case 3 -> {
