@@ -11,5 +11,5 @@ plant payout-before-the-record trailing-stories gateway/CallGate 'gate.whenRecor
 plant refund-taken-before-the-record trailing-stories shard/Intake 'archive.stage().isSwitchUnrecorded()' false
 plant switch-waits-for-a-dead-node trailing-stories control/ArchiveStatus 'nodesLeft.isEmpty() || shardsLeft.isEmpty()' 'nodesLeft.isEmpty()'
 plant promote-ignores-the-feed trailing-stories backup/UnarchivedPayments 'anyMatch(Decoder::flag)' 'anyMatch(_ -> false)'
-plant promote-misses-a-capture trailing-stories reconcile/Reconciler 'matching.onOpenSaga(unarchived::notice);' ''
+plant promote-misses-a-capture trailing-stories reconcile/Reconciler 'matching.standBy(unarchived::notice);' ''
 plant recovery-keeps-old-duties trailing-stories part/ShardLeader 'beganAsStandby = leader.gate().isStandby();' ''

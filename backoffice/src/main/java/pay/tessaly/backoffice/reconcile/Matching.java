@@ -82,6 +82,7 @@ final class Matching {
     private final RowTicker ticker;
 
     private Consumer<OperationRef> onOpenSaga = _ -> {};
+    private long straggleAfterMs = STRAGGLE_AFTER_MS;
     private long matched;
     private Sums matchedSums = new Sums();
     private List<Difference> found = new ArrayList<>();
@@ -134,8 +135,13 @@ final class Matching {
         }
     }
 
-    /** The listener gets each row that is found waiting for its open saga. */
-    void onOpenSaga(Consumer<OperationRef> listener) {
+    /**
+     * No saga ends in a standby, and its promotion waits for the verdicts, so each row is judged at once.
+     *
+     * @param listener gets each row that is found waiting for its open saga
+     */
+    void standBy(Consumer<OperationRef> listener) {
+        straggleAfterMs = 0;
         onOpenSaga = listener;
     }
 
@@ -274,7 +280,7 @@ final class Matching {
         rows.repackIfFull();
         boolean isScanStuck = canTick() && records.isFull();
         rows.age(
-                isScanStuck && rows.isFull() ? nowMs : nowMs - STRAGGLE_AFTER_MS,
+                isScanStuck && rows.isFull() ? nowMs : nowMs - straggleAfterMs,
                 isScanStuck ? Long.MAX_VALUE : records.scanned(),
                 NEW_STRAGGLERS_PER_ROUND);
     }
@@ -546,12 +552,8 @@ final class Matching {
         return found;
     }
 
-    boolean hasFindings() {
-        return !found.isEmpty();
-    }
-
     boolean hasChanged() {
-        return changed || hasFindings();
+        return changed || !found.isEmpty();
     }
 
     /** Whether the progress fits into a command. If not, matching goes on until it does. */

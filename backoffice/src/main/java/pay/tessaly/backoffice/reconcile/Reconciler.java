@@ -102,7 +102,7 @@ final class Reconciler implements Duty {
         matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
         unarchived = new UnarchivedRows(state);
         if (leader.gate().isStandby()) {
-            matching.onOpenSaga(unarchived::notice);
+            matching.standBy(unarchived::notice);
         }
         var witness = new FeedWitness(matching, context.feeds(), state.breaks(), () -> committedUpToMs);
         stopWitnessing = context.shardFeed().attach(witness);
@@ -279,7 +279,7 @@ final class Reconciler implements Duty {
         committedUpToMs = matching.hasChanged() ? proposedUpToMs : matching.judgedUpToMs();
         proposedUpToMs = committedUpToMs;
         long everyMs = matching.waiting() > MUCH_WAITING ? BUSY_COMMIT_MS : COMMIT_MS;
-        boolean due = matching.hasFindings()
+        boolean due = !matching.findings().isEmpty()
                 // One batch of entries at a time, so that a flood of breaks can't fill the outbox.
                 ? !state.books().owes(entry -> entry.kind().isAboutBreak())
                 : matching.hasChanged() && nowMs >= committedAtMs + everyMs;
