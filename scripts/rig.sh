@@ -18,7 +18,7 @@ clean_up() {
   # The relay is no job, and ends with its input.
   [[ -z ${relay_input:-} ]] || exec {relay_input}>&-
   wait 2>/dev/null
-  [[ -z ${KEEP:-} ]] || { mkdir -p "$KEEP" && cp "$folder"/*.* "$KEEP"; }
+  [[ -z ${KEEP:-} ]] || { mkdir -p "$KEEP" && cp -r "$folder"/*.* "$KEEP"; }
   rm -rf "$folder"
 }
 trap clean_up EXIT
