@@ -184,12 +184,15 @@ record Refunds(
      */
     private boolean isAnothersRefund(List<Part> parts, Checkout checkout, Context context) {
         FeatureLevel level = context.level();
+        // Legs that were sold together each had a part, so one that is missing never reached the gateway.
+        boolean mayHaveGrown = checkout.perLeg() != null || !level.atLeast(FeatureLevel.V0_5);
         return parts.stream()
                         .anyMatch(
                                 part -> part.made != null && !part.made.seller().equals(part.seller))
                 || (level.atLeast(FeatureLevel.V0_4)
                         && parts.stream().anyMatch(part -> part.made != null)
                         && parts.stream()
+                                .filter(part -> part.made != null || mayHaveGrown)
                                 .anyMatch(part -> leftWithCard(part, checkout, level) > cameBack(part, context)));
     }
 

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -60,6 +61,33 @@ class ResentFullRefundTest {
         assertThat(shop.call("GET", "/v1/checkouts/c/refunds/f.all-1?wait=5", "")
                         .text("status"))
                 .isEqualTo("succeeded");
+        assertThat(refunded()).containsExactly(1000L);
+    }
+
+    @Test
+    void aPartThatNeverLeftWaitsForTheOperator() {
+        loseOnePartAndRestore();
+
+        Reply again = refundAll();
+        assertThat(again.text("status") + ' ' + again.number("amount")).isEqualTo("pending 2000");
+        shop.steps.await("can_resume");
+        assertThat(refunded()).containsExactly(1000L);
+        shop.steps.resume("{\"unsent\": \"send\"}");
+        shop.world.time().passMs(10_000);
+        assertThat(refundAll().text("status")).isEqualTo("succeeded");
+        assertThat(refunded()).containsExactly(1000L, 1000L);
+    }
+
+    private void loseOnePartAndRestore() {
+        shop.sell("c", "a", "b");
+        shop.backUp();
+        shop.world
+                .gateway()
+                .intercept(request -> new String(request.body(), UTF_8).contains("f.all-2") ? Shop.DOWN : null);
+        assertThat(refundAll().text("status")).isEqualTo("pending");
+        shop.restoreAndPromote();
+        shop.world.gateway().intercept(_ -> null);
+        shop.steps.await("can_resume");
         assertThat(refunded()).containsExactly(1000L);
     }
 
