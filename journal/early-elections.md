@@ -45,9 +45,9 @@ Three rules needed scripts of their own, and have their bugs in `old-leases.sh`.
 | Proofs count from its end | An operator fails a payout of which the successor has sent no copy. A first version demanded only the gateway's 32 s, and missed the bug, since the code adds 2 s for a request to leave | 1 |
 
 **Nodes without a replica.** They still waited 800 ms for a silent leader, so 11 of 60 seeds of `failover` had a write of 750 to 1,000 ms. Such a node now probes the other replicas when the leader's connection closes,
-or after twice its slowest recent answer, and 275 ms at least. While they elect, it doesn't follow their word back to the suspect, which would cost a probe's 250 ms. None of 120 seeds then had a write over 500 ms, and the suite's limit went from 2,000 to 780. That is for nodes that have called the shard before. In about half of the seeds they don't first, and the limit stays 2,000.
+or after twice its slowest recent answer, and 275 ms at least. While they elect, it doesn't follow their word back to the suspect, which would cost a probe's 250 ms. None of 120 seeds then had a write over 500 ms, and the suite's limit went from 2,000 to 780.
 Of 500 more seeds, two took 826 and 895 ms. In both a shard was due to be handed back to the victim, and by our reading a hand-over to a dead node takes the library's 700 ms to fail. That isn't fixed, and such seeds keep the old limit.
-A reactor's very first call to a shard still waits 800 ms. It may be waiting for a connection, and in a large cold cluster probes would open two more. So the suite now reads each path before its fault.
+A reactor's very first call to a shard still waits 800 ms. It may be waiting for a connection, and in a large cold cluster probes would open two more. So about half of the suite's seeds read each path before their fault, and the others keep the old limit.
 
 ## On real processes
 
