@@ -74,3 +74,13 @@ An AMD EPYC with 32 vCPUs, c22e4786, and the workloads as they are. One run each
 **Both rows with a limit on p99 are missed,** though the short runs on the Xeon passed the first. The nodes are 88% busy here, where they were 80% there, and their pauses are no longer than 20 ms as a rule. So the next step is less CPU, about a tenth.
 
 **Overloaded nodes accept more than the ramp finds:** about 24,000 a second, beside 46,000 refusals. Their batches are larger and their JVMs older then. How much each of those counts wasn't measured.
+
+Three more runs, of 2a1fbad5 on another such machine, had two clusters side by side. Each was slower than those above.
+
+| Pair | Result | The time that the CPUs waited for the host |
+| --- | --- | --- |
+| A ramp on 3 cores, beside 0.4.0 | 16,800 against 8,500: 1.98 times | 56 s |
+| The same, with their CPUs swapped | 16,800 against 9,833: **1.71** times | 4.5 s |
+| 25,000 on 6 cores, with a tick of 3 ms and of 4 | 71 / **343** ms against 72 / **268**, both over 90% busy | 25 s |
+
+So the shorter tick helped at 80% busy and not beyond 90%, by one run each.
