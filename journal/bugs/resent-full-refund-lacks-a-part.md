@@ -1,13 +1,31 @@
 # resent-full-refund-lacks-a-part
 
-**Found by** a model-run test on real processes, which sent every request again after a restore from a backup. **Fixed,** except where legs were captured one by one.
+**Found by** a model-run test on real processes, which sent every request again after a restore from a backup. **Fixed.**
 
 **How it showed.** Two of a full refund's three parts had reached the gateway. Sent again unchanged, it got 409 `id_reused` and read 404. The third leg stayed unrefunded, and nothing listed it.
 
-**Cause.** A leg with money left and no part was taken to have been captured after the full refund, which must not take such a leg.
+**Cause.** A leg with money left and no part was taken to have been captured after the full refund, which [must not take such a leg](resent-full-refund-takes-later-legs.md). The gateway's record was the same in both cases.
 
-**Fix.** Legs that were sold together can't have been. Their missing part is now saved as an unsent refund, which the operator sends or fails at the resume.
+**The first fix guessed** that legs which were sold together each had a part. A model-run review showed three wrong answers in the simulation, each with legs of 1,000:
 
-**What stays.** Where legs were captured one by one, the gateway's record is the same whether the part never left, or its leg was captured just after the full refund was saved. That case keeps the 409, and `docs/backup.md` says to make a new full refund.
+| In the lost cluster | First answer | Sent again |
+| --- | --- | --- |
+| Legs were captured one by one, and the second part never left | `pending`, 2,000 | 409 `id_reused` |
+| The second leg's earlier refund had failed late, and its part never left | `pending`, 2,000 | `succeeded`, 1,000 |
+| Another refund had reserved the second leg, and never left | 1,000 | 2,000 |
 
-**Test.** `ResentFullRefundTest.aPartThatNeverLeftWaitsForTheOperator`.
+**Fix.** Each part's `metadata.terms` has a bit for each leg that got a part (`RefundTerms`), so any part that arrived names them all. A refund that a restore books keeps those bits.
+The full refund then takes just those legs. A missing part is saved as an unsent refund, which the operator sends or fails at the resume. One that is first sent again after the resume is made at once, as a single refund is.
+
+| Also considered | Why not |
+| --- | --- |
+| Compare the capture's time with the refund's | They come from two clocks, and it mends only the first row |
+| List every leg with money left as unsent | `--send-unsent` would refund a leg that nobody asked to refund |
+| Put each part's amount in the terms too | Up to 50 amounts in each of 50 requests |
+
+**Cost.** Up to 17 characters in the terms of a part, if the full refund covers several legs.
+
+**Limits.** A missing part takes what its leg has left now. Parts that 0.4 made have no terms, so they keep the guess, or the 409 below the level of 0.5.
+A leg that a gift card or coupon helped to pay is still judged by `LegPast`, since its part may have needed no call. The second row is not mended for such a leg.
+
+**Test.** `ResentFullRefundTest`, from `takesNoLegThatWasCapturedLater` to `takesNothingOfALegThatAnUnsentRefundHadTaken`.

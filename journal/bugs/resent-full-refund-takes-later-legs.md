@@ -12,4 +12,6 @@ Once any part exists, no other is ever started. If the parts leave money, the an
 
 **Cost.** A search for each leg until the finish. In such a case the full refund's own record stays lost, though its parts are back. The rule waits for the level of 0.4.
 
+**Since 0.5** [each part names the others](resent-full-refund-lacks-a-part.md), which tells the two apart. The full refund then comes back with just its own legs.
+
 **Test.** `ResentFullRefundTest`.

@@ -29,3 +29,4 @@ plant lost-refund-all-card carts-restore checkout/RefundTerms 'card + (parts.mat
 plant transfer-unaudited carts saga/Sagas 'effects.accepted(transfer.act());' ''
 plant audit-page-skips carts finance/AuditFeed 'lines.isEmpty() || lines.getLast().end() == ends[shard]' true
 plant summary-card-gross carts journal/Turnover '!entry.funding().isEmpty()' false
+plant cardless-part-unnamed carts-restore checkout/Refunds '.mapToLong(Part::bit)' '.filter(part -> !isFunded(checkout, part.leg)).mapToLong(Part::bit)'

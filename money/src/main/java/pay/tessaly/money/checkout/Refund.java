@@ -48,6 +48,7 @@ public final class Refund extends OneStepSaga {
     private static final int PLATFORM_SHARE = TERMS + 3;
     private static final int USUAL = TERMS + 4;
     private static final int NOTE_LOST = TERMS + 5;
+    private static final int LOST_PARTS = TERMS + 6;
 
     private final String key;
     private final String seller;
@@ -67,6 +68,8 @@ public final class Refund extends OneStepSaga {
     /** It was booked from its row, which names the key but has no reason or metadata. */
     private boolean isNoteLost;
 
+    private long lostParts;
+
     private Refund(String key, String seller, String currency, String capture, long createdAtMs, RefundShares shares) {
         super(createdAtMs);
         this.key = key;
@@ -84,7 +87,10 @@ public final class Refund extends OneStepSaga {
         record WithoutCard(Funding sources) implements Lost {}
     }
 
-    /** @param known null for a new refund */
+    /**
+     * @param known null for a new refund
+     * @param fullRefundParts see {@link RefundTerms}
+     */
     static Refund start(
             String key,
             Checkout checkout,
@@ -93,6 +99,7 @@ public final class Refund extends OneStepSaga {
             Allocation asked,
             RefundNote note,
             @Nullable Lost known,
+            long fullRefundParts,
             Refundable refundable,
             Context context) {
         Order order = checkout.order();
@@ -112,6 +119,7 @@ public final class Refund extends OneStepSaga {
                 ? note
                 : new RefundNote(note.reason(), note.metadata(), lost.keyName());
         refund.isNoteLost = lost != null && note.equals(RefundNote.NONE);
+        refund.lostParts = lost == null ? 0 : lost.fullRefundParts();
         boolean hasNewTerms = shownTerms == null && context.level().atLeast(FeatureLevel.V0_5);
         refund.followsRestore = hasNewTerms && context.isRestored();
         refund.gateway = checkout.gateway();
@@ -133,7 +141,7 @@ public final class Refund extends OneStepSaga {
         refund.shares = shares;
         if (lost != null || hasNewTerms) {
             refund.terms =
-                    (lost != null ? lost : new RefundTerms(shares, createdAtMs, note.keyName())).text(sold.funding());
+                    (lost != null ? lost : new RefundTerms(shares, fullRefundParts, createdAtMs, note.keyName())).text(sold.funding());
         }
         if (context.keepsPast() && shares.card() > 0) {
             refundable.remember(checkout.key(), sold.seller(), refund, context);
@@ -268,6 +276,11 @@ public final class Refund extends OneStepSaga {
         return shares;
     }
 
+    /** The {@link RefundTerms#fullRefundParts} that a restore found at the gateway, or 0. */
+    long lostParts() {
+        return lostParts;
+    }
+
     boolean agreesWith(RefundNote retry) {
         return isNoteLost || note.agreesWith(retry);
     }
@@ -287,6 +300,7 @@ public final class Refund extends OneStepSaga {
                 .number(PLATFORM_SHARE, shares.platformShare())
                 .nested(USUAL, shares.usual())
                 .flag(NOTE_LOST, isNoteLost)
+                .number(LOST_PARTS, lostParts)
                 .end();
         split().write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
@@ -294,7 +308,7 @@ public final class Refund extends OneStepSaga {
     }
 
     public static Refund read(String key, Decoder in) {
-        TaggedFields fields = TaggedFields.readIfAny(in, NOTE_LOST);
+        TaggedFields fields = TaggedFields.readIfAny(in, LOST_PARTS);
         Refund refund = new Refund(
                 key,
                 in.text(),
@@ -310,6 +324,7 @@ public final class Refund extends OneStepSaga {
         refund.terms = fields.text(TERMS);
         refund.followsRestore = fields.flag(FOLLOWS_RESTORE);
         refund.isNoteLost = fields.flag(NOTE_LOST);
+        refund.lostParts = fields.number(LOST_PARTS);
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);

@@ -12,13 +12,17 @@ import pay.tessaly.money.journal.Split;
  * shares depend on the order in which the leg's refunds were asked for.
  *
  * <pre>
- * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] :created:key
+ * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] [*parts] :created:key
  * </pre>
+ *
+ * @param fullRefundParts for a part of a full refund that covers several legs, a bit for each leg that got a part, by the sellers'
+ *     names. Otherwise 0
  */
-public record RefundTerms(RefundShares shares, long createdAtMs, String keyName) {
+public record RefundTerms(RefundShares shares, long fullRefundParts, long createdAtMs, String keyName) {
     private static final Pattern TEXT = Pattern.compile("(?<fee>\\d{1,18}):(?<tax>\\d{1,18})"
             + "(?:/(?<platform>\\d{1,12})/(?<usualFee>\\d{1,12})/(?<usualTax>\\d{1,12}))?"
             + "(?<sources>(?:\\+\\d{1,12}){0," + Funding.MAX_SOURCES + "})"
+            + "(?:\\*(?<parts>\\d{1,18}))?"
             + ":(?<created>\\d{1,15}):(?<key>[!-~]{0,200})");
 
     /** @param ofLeg the sources that the leg was sold with */
@@ -37,6 +41,9 @@ public record RefundTerms(RefundShares shares, long createdAtMs, String keyName)
                     .append(usual.tax());
         }
         ofLeg.byName().forEach(share -> text.append('+').append(shares.funding().amountOf(share.source())));
+        if (fullRefundParts != 0) {
+            text.append('*').append(fullRefundParts);
+        }
         return text.append(':').append(createdAtMs).append(':').append(keyName).toString();
     }
 
@@ -63,7 +70,7 @@ public record RefundTerms(RefundShares shares, long createdAtMs, String keyName)
         }
         Split usual = parts.group("platform") == null ? null : new Split(amount, usualFee, usualTax);
         var shares = new RefundShares(new Split(amount, fee, tax), funding, platformShare, usual);
-        return new RefundTerms(shares, number(parts, "created"), parts.group("key"));
+        return new RefundTerms(shares, number(parts, "parts"), number(parts, "created"), parts.group("key"));
     }
 
     private static long[] sourcesIn(Matcher parts) {

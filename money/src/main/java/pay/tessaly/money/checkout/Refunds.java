@@ -54,7 +54,7 @@ record Refunds(
         }
         RefundNote note = context.level().atLeast(FeatureLevel.V0_3) ? asked.note() : RefundNote.NONE;
         Refund refund =
-                Refund.start(key, checkout, leg, asked.amount(), asked.allocation(), note, lost, refundable, context);
+                Refund.start(key, checkout, leg, asked.amount(), asked.allocation(), note, lost, 0, refundable, context);
         if (refund.isFinal() && !mayFail) {
             return Verdict.WOULD_FAIL;
         }
@@ -152,9 +152,10 @@ record Refunds(
                         || parts.stream().allMatch(part -> part.sources == null || part.sources.isEmpty()))) {
             return Verdict.WOULD_FAIL;
         }
+        long bits = bitsOf(parts, checkout, context.level());
         List<String> ids = new ArrayList<>();
         for (Part part : parts) {
-            if (part.made != null || start(part, checkout, asked.note(), context)) {
+            if (part.made != null || start(part, bits, checkout, asked.note(), context)) {
                 ids.add(Saga.idOf(part.key));
             }
         }
@@ -168,6 +169,7 @@ record Refunds(
     }
 
     /**
+     * @param bit its own in {@link RefundTerms#fullRefundParts}, or 0 if the full refund covers one leg
      * @param made after a restore, a part may be booked again before its full refund is sent again
      * @param sources its shares, if its full refund is sent again and it can have had no call
      */
@@ -175,8 +177,26 @@ record Refunds(
             String key,
             int leg,
             String seller,
+            long bit,
             @Nullable Refund made,
-            @Nullable Funding sources) {}
+            @Nullable Funding sources) {
+        long lostParts() {
+            return made == null || bit == 0 ? 0 : made.lostParts();
+        }
+    }
+
+    /** The parts that a lost cluster began, as those that reached the gateway name them. It is 0 if none does. */
+    private static long lostParts(List<Part> parts) {
+        return parts.stream().mapToLong(Part::lostParts).reduce(0, (some, more) -> some | more);
+    }
+
+    private long bitsOf(List<Part> parts, Checkout checkout, FeatureLevel level) {
+        return parts.stream()
+                .filter(part -> part.made != null
+                        || (part.sources == null ? left(part, checkout, level) > 0 : !part.sources.isEmpty()))
+                .mapToLong(Part::bit)
+                .sum();
+    }
 
     /**
      * Whether a part exists that isn't of a refund of all that remains now. A client has used its id for something else, or
@@ -184,8 +204,8 @@ record Refunds(
      */
     private boolean isAnothersRefund(List<Part> parts, Checkout checkout, Context context) {
         FeatureLevel level = context.level();
-        // Legs that were sold together each had a part, so one that is missing never reached the gateway.
-        boolean mayHaveGrown = checkout.perLeg() != null || !level.atLeast(FeatureLevel.V0_5);
+        // A missing part never reached the gateway if the others name it. Without names, only legs that were sold together are taken so.
+        boolean mayHaveGrown = (checkout.perLeg() != null && lostParts(parts) == 0) || !level.atLeast(FeatureLevel.V0_5);
         return parts.stream()
                         .anyMatch(
                                 part -> part.made != null && !part.made.seller().equals(part.seller))
@@ -228,17 +248,22 @@ record Refunds(
 
     private List<Part> partsOf(CheckoutCommand.RefundAll asked, Checkout checkout, boolean mayCall, Context context) {
         List<Part> parts = new ArrayList<>();
+        boolean coversSeveral = asked.seller().isEmpty() && checkout.order().legCount() > 1;
         FullRefund.partIds(asked, checkout.order()).forEach((seller, id) -> {
             String key = Saga.key(asked.checkout(), id);
-            parts.add(new Part(key, checkout.order().legOf(seller), seller, sagas.find(key), null));
+            long bit = coversSeveral ? 1L << parts.size() : 0;
+            parts.add(new Part(key, checkout.order().legOf(seller), seller, bit, sagas.find(key), null));
         });
+        long named = lostParts(parts);
+        parts.removeIf(part -> named != 0 && (named & part.bit) == 0 && part.lostParts() == 0);
         if (!mayCall || parts.stream().anyMatch(part -> part.made != null)) {
-            parts.replaceAll(part -> part.made != null
+            parts.replaceAll(part -> part.made != null || (named != 0 && !isFunded(checkout, part.leg))
                     ? part
                     : new Part(
                             part.key,
                             part.leg,
                             part.seller,
+                            part.bit,
                             null,
                             withoutCard(checkout, part.leg, LegPast.ALL, context)));
         }
@@ -246,7 +271,7 @@ record Refunds(
     }
 
     /** Returns whether anything was left to refund. */
-    private boolean start(Part part, Checkout checkout, RefundNote note, Context context) {
+    private boolean start(Part part, long bits, Checkout checkout, RefundNote note, Context context) {
         if (part.sources != null) {
             var asked = new CheckoutCommand.AskRefund(
                     checkout.key(), Saga.idOf(part.key), part.seller, part.sources.total(), note);
@@ -256,7 +281,7 @@ record Refunds(
         long left = left(part, checkout, context.level());
         if (left > 0) {
             sagas.add(
-                    Refund.start(part.key, checkout, part.leg, left, Allocation.USUAL, note, null, refundable, context),
+                    Refund.start(part.key, checkout, part.leg, left, Allocation.USUAL, note, null, bits, refundable, context),
                     context.effects());
         }
         return left > 0;

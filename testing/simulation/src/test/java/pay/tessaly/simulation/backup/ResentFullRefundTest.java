@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.money.checkout.Order;
 import pay.tessaly.simulation.world.Reply;
 
 /** A refund of all that remains, from after the backup, which its client sends again until it has an answer. */
@@ -19,7 +22,7 @@ class ResentFullRefundTest {
     private static final String PATH = "/v1/checkouts/c/full-refunds/f?wait=5";
     private static final String BODY = "{\"refund_reason\": \"lost\"}";
 
-    private final Shop shop = new Shop();
+    private Shop shop = new Shop();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -46,6 +49,24 @@ class ResentFullRefundTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void takesNoLegThatWasCapturedLater(boolean isFinished) {
+        captureALegLaterAndRestore(isFinished);
+
+        Reply again = refundAll();
+        assertThat(again.text("status") + ' ' + again.number("amount")).isEqualTo("succeeded 1000");
+        assertOnlyTheFirstPartIsMade();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneWhosePartsHaveNoTerms(boolean isFinished) {
+        shop = new Shop(FeatureLevel.V0_4);
+        captureALegLaterAndRestore(isFinished);
+
+        assertThat(refundAll().text("code")).isEqualTo("id_reused");
+        assertOnlyTheFirstPartIsMade();
+    }
+
+    private void captureALegLaterAndRestore(boolean isFinished) {
         shop.order("c", Shop.MANUAL, "a", "b");
         shop.backUp();
         shop.post("c/legs/a/capture");
@@ -56,8 +77,9 @@ class ResentFullRefundTest {
         if (isFinished) {
             finish();
         }
+    }
 
-        assertThat(refundAll().text("code")).isEqualTo("id_reused");
+    private void assertOnlyTheFirstPartIsMade() {
         assertThat(shop.call("GET", "/v1/checkouts/c/refunds/f.all-1?wait=5", "")
                         .text("status"))
                 .isEqualTo("succeeded");
@@ -66,8 +88,75 @@ class ResentFullRefundTest {
 
     @Test
     void aPartThatNeverLeftWaitsForTheOperator() {
+        shop.sell("c", "a", "b");
+        shop.backUp();
         loseOnePartAndRestore();
 
+        assertTheSecondPartWaits();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneOfLegsThatWereCapturedOneByOne(boolean isRestBookedFirst) {
+        shop.order("c", Shop.MANUAL, "later", "b", "a");
+        shop.backUp();
+        shop.post("c/legs/a/capture");
+        shop.post("c/legs/b/capture");
+        refundAllBut("f.all-2");
+        shop.post("c/legs/later/capture");
+        assertThat(shop.made(OperationType.CAPTURE)).hasSize(3);
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        if (isRestBookedFirst) {
+            shop.steps.book();
+        }
+
+        assertTheSecondPartWaits();
+    }
+
+    @Test
+    void andOneWhoseLegsEarlierRefundHadFailed() {
+        shop.sell("c", "a", "b");
+        shop.refund("c", "b", 1000);
+        shop.backUp();
+        shop.failLate(OperationType.REFUND);
+        loseOnePartAndRestore();
+        shop.steps.book();
+
+        assertTheSecondPartWaits();
+    }
+
+    @Test
+    void andTheLastOfTheLargestOrder() {
+        String[] sellers = IntStream.range(0, Order.MAX_LEGS).mapToObj("s%d"::formatted).toArray(String[]::new);
+        assertThat(sellers).as("each leg has a bit in 18 digits").hasSizeLessThan(60);
+        shop.sell("c", sellers);
+        shop.backUp();
+        refundAllBut("f.all-" + sellers.length);
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+
+        assertThat(refundAll().number("amount")).isEqualTo(1000L * sellers.length);
+        assertThat(refunded()).hasSize(sellers.length - 1);
+    }
+
+    @Test
+    void takesNothingOfALegThatAnUnsentRefundHadTaken() {
+        shop.sell("c", "a", "b");
+        shop.backUp();
+        shop.refuse("/v1/refunds", 502);
+        assertThat(shop.refund("c", "b", 1000).text("status")).isEqualTo("pending");
+        shop.world.gateway().intercept(request -> new String(request.body(), UTF_8).contains("f.all-1") ? null : Shop.DOWN);
+        assertThat(refundAll().number("amount")).isEqualTo(1000);
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+
+        assertThat(refundAll().number("amount")).isEqualTo(1000);
+        finish();
+        assertOnlyTheFirstPartIsMade();
+    }
+
+    private void assertTheSecondPartWaits() {
         Reply again = refundAll();
         assertThat(again.text("status") + ' ' + again.number("amount")).isEqualTo("pending 2000");
         shop.steps.await("can_resume");
@@ -78,15 +167,16 @@ class ResentFullRefundTest {
         assertThat(refunded()).containsExactly(1000L, 1000L);
     }
 
-    private void loseOnePartAndRestore() {
-        shop.sell("c", "a", "b");
-        shop.backUp();
+    private void refundAllBut(String part) {
         shop.world
                 .gateway()
-                .intercept(request -> new String(request.body(), UTF_8).contains("f.all-2") ? Shop.DOWN : null);
+                .intercept(request -> new String(request.body(), UTF_8).contains(part) ? Shop.DOWN : null);
         assertThat(refundAll().text("status")).isEqualTo("pending");
+    }
+
+    private void loseOnePartAndRestore() {
+        refundAllBut("f.all-2");
         shop.restoreAndPromote();
-        shop.world.gateway().intercept(_ -> null);
         shop.steps.await("can_resume");
         assertThat(refunded()).containsExactly(1000L);
     }
