@@ -23,4 +23,4 @@ When its client sent it again without that name, it was captured a second time a
 **A closed account** blocked a restore for the opposite reason: it could never be searched, and silence doesn't tell a closed account from an outage. The operator now says so with the state `closed`, which is refused while the account answers.
 At first any silent gateway could be closed. A model-run review saw that an operator could thus pass over one in an outage, and pay its payouts again. During a restore, only one that the backup has as retired can now be closed.
 
-**Test.** `LaterGatewayTest`.
+**Test.** `LaterGatewayTest`. Its `anOlderBackupThatIsResumedAtOnceMakesNothingTwice` is expected to fail: the gateways end with two captures and two payouts.

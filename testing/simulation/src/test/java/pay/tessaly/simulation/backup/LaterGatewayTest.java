@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -54,15 +55,24 @@ class LaterGatewayTest {
 
     @Test
     void anOlderBackupLearnsOfTheGatewayFromAResentOrder() {
-        Backup older = backUp();
-        addB();
-        backUp();
-        sellAndPayAtB();
-
-        restore(older);
+        restoreFromBeforeB();
         assertThat(order(AT_B).status()).isEqualTo(503);
         time.passMs(100_000);
         assertWaitsForB();
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore-misses-a-later-gateway", withExceptions = AssertionError.class)
+    void anOlderBackupThatIsResumedAtOnceMakesNothingTwice() {
+        restoreFromBeforeB();
+        time.passMs(100_000);
+        once("POST", "/v1/restore/resume", "{}");
+        time.passMs(1000);
+        order(AT_B);
+        order(ORDER.formatted(""));
+        time.passMs(5000);
+        payOut();
+        assertOneCaptureAndOnePayout();
     }
 
     @Test
@@ -108,6 +118,14 @@ class LaterGatewayTest {
         assertThat(setB("closed").text("code")).isEqualTo("gateway_in_use");
         assertThat(setB("retired").status()).isEqualTo(200);
         assertThat(setB("closed").text("code")).isEqualTo("gateway_in_use");
+    }
+
+    private void restoreFromBeforeB() {
+        Backup older = backUp();
+        addB();
+        backUp();
+        sellAndPayAtB();
+        restore(older);
     }
 
     private void sellAndPayAtB() {
