@@ -1,6 +1,6 @@
 # resent-full-refund-lacks-a-part
 
-**Found by** a model-run test on real processes, which sent every request again after a restore from a backup. **Fixed.**
+**Found by** a model-run test on real processes, which sent every request again after a restore from a backup. **Fixed,** but for one rare case of a funded leg.
 
 **How it showed.** Two of a full refund's three parts had reached the gateway. Sent again unchanged, it got 409 `id_reused` and read 404. The third leg stayed unrefunded, and nothing listed it.
 
@@ -26,6 +26,9 @@ The full refund then takes just those legs. A missing part is saved as an unsent
 **Cost.** Up to 17 characters in the terms of a part, if the full refund covers several legs.
 
 **Limits.** A missing part takes what its leg has left now. Parts that 0.4 made have no terms, so they keep the guess, or the 409 below the level of 0.5.
-A leg that a gift card or coupon helped to pay is still judged by `LegPast`, since its part may have needed no call. The second row is not mended for such a leg.
 
-**Test.** `ResentFullRefundTest`, from `takesNoLegThatWasCapturedLater` to `takesNothingOfALegThatAnUnsentRefundHadTaken`.
+**What stays.** The bits don't say whether a part needed a call. Take a leg with a gift card, whose card part a refund and a chargeback had used up. That refund fails late, and a full refund's part for the leg then never leaves.
+`LegPast` finds the earlier state in which only the gift card's share remained, and books the part for that alone: the full refund comes back as 1,200 in place of 1,800. The rest stays refundable.
+A second set of bits, for the parts with a call, should mend it. That hasn't been tried.
+
+**Test.** `ResentFullRefundTest`, from `takesNoLegThatWasCapturedLater` to `takesNothingOfALegThatAnUnsentRefundHadTaken`. Its `aPartThatNeverLeftIsNotTakenForOneWithoutACard` is expected to fail.

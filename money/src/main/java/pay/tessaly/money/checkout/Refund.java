@@ -140,8 +140,8 @@ public final class Refund extends OneStepSaga {
         }
         refund.shares = shares;
         if (lost != null || hasNewTerms) {
-            refund.terms =
-                    (lost != null ? lost : new RefundTerms(shares, fullRefundParts, createdAtMs, note.keyName())).text(sold.funding());
+            refund.terms = (lost != null ? lost : new RefundTerms(shares, fullRefundParts, createdAtMs, note.keyName()))
+                    .text(sold.funding());
         }
         if (context.keepsPast() && shares.card() > 0) {
             refundable.remember(checkout.key(), sold.seller(), refund, context);

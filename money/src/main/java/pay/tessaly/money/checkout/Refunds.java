@@ -53,8 +53,8 @@ record Refunds(
             }
         }
         RefundNote note = context.level().atLeast(FeatureLevel.V0_3) ? asked.note() : RefundNote.NONE;
-        Refund refund =
-                Refund.start(key, checkout, leg, asked.amount(), asked.allocation(), note, lost, 0, refundable, context);
+        Refund refund = Refund.start(
+                key, checkout, leg, asked.amount(), asked.allocation(), note, lost, 0, refundable, context);
         if (refund.isFinal() && !mayFail) {
             return Verdict.WOULD_FAIL;
         }
@@ -204,8 +204,10 @@ record Refunds(
      */
     private boolean isAnothersRefund(List<Part> parts, Checkout checkout, Context context) {
         FeatureLevel level = context.level();
-        // A missing part never reached the gateway if the others name it. Without names, only legs that were sold together are taken so.
-        boolean mayHaveGrown = (checkout.perLeg() != null && lostParts(parts) == 0) || !level.atLeast(FeatureLevel.V0_5);
+        // A missing part never reached the gateway if the others name it. Without names, only legs that were sold
+        // together are taken so.
+        boolean mayHaveGrown =
+                (checkout.perLeg() != null && lostParts(parts) == 0) || !level.atLeast(FeatureLevel.V0_5);
         return parts.stream()
                         .anyMatch(
                                 part -> part.made != null && !part.made.seller().equals(part.seller))
@@ -257,7 +259,7 @@ record Refunds(
         long named = lostParts(parts);
         parts.removeIf(part -> named != 0 && (named & part.bit) == 0 && part.lostParts() == 0);
         if (!mayCall || parts.stream().anyMatch(part -> part.made != null)) {
-            parts.replaceAll(part -> part.made != null || (named != 0 && !isFunded(checkout, part.leg))
+            parts.replaceAll(part -> part.made != null
                     ? part
                     : new Part(
                             part.key,
@@ -265,9 +267,15 @@ record Refunds(
                             part.seller,
                             part.bit,
                             null,
-                            withoutCard(checkout, part.leg, LegPast.ALL, context)));
+                            sourcesOf(part, named != 0, checkout, context)));
         }
         return parts;
+    }
+
+    /** @param wasBegun whether it is known to have found something left */
+    private @Nullable Funding sourcesOf(Part part, boolean wasBegun, Checkout checkout, Context context) {
+        Funding sources = withoutCard(checkout, part.leg, LegPast.ALL, context);
+        return wasBegun && sources != null && sources.isEmpty() ? null : sources;
     }
 
     /** Returns whether anything was left to refund. */
@@ -280,9 +288,9 @@ record Refunds(
         }
         long left = left(part, checkout, context.level());
         if (left > 0) {
-            sagas.add(
-                    Refund.start(part.key, checkout, part.leg, left, Allocation.USUAL, note, null, bits, refundable, context),
-                    context.effects());
+            Refund refund = Refund.start(
+                    part.key, checkout, part.leg, left, Allocation.USUAL, note, null, bits, refundable, context);
+            sagas.add(refund, context.effects());
         }
         return left > 0;
     }

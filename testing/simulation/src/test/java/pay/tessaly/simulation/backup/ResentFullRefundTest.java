@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -128,7 +129,8 @@ class ResentFullRefundTest {
 
     @Test
     void andTheLastOfTheLargestOrder() {
-        String[] sellers = IntStream.range(0, Order.MAX_LEGS).mapToObj("s%d"::formatted).toArray(String[]::new);
+        String[] sellers =
+                IntStream.range(0, Order.MAX_LEGS).mapToObj("s%d"::formatted).toArray(String[]::new);
         assertThat(sellers).as("each leg has a bit in 18 digits").hasSizeLessThan(60);
         shop.sell("c", sellers);
         shop.backUp();
@@ -146,7 +148,9 @@ class ResentFullRefundTest {
         shop.backUp();
         shop.refuse("/v1/refunds", 502);
         assertThat(shop.refund("c", "b", 1000).text("status")).isEqualTo("pending");
-        shop.world.gateway().intercept(request -> new String(request.body(), UTF_8).contains("f.all-1") ? null : Shop.DOWN);
+        shop.world
+                .gateway()
+                .intercept(request -> new String(request.body(), UTF_8).contains("f.all-1") ? null : Shop.DOWN);
         assertThat(refundAll().number("amount")).isEqualTo(1000);
         shop.restoreAndPromote();
         shop.steps.await("can_resume");
@@ -168,9 +172,7 @@ class ResentFullRefundTest {
     }
 
     private void refundAllBut(String part) {
-        shop.world
-                .gateway()
-                .intercept(request -> new String(request.body(), UTF_8).contains(part) ? Shop.DOWN : null);
+        shop.world.gateway().intercept(request -> new String(request.body(), UTF_8).contains(part) ? Shop.DOWN : null);
         assertThat(refundAll().text("status")).isEqualTo("pending");
     }
 
@@ -325,6 +327,18 @@ class ResentFullRefundTest {
         restoreAndBook(600);
 
         assertComesBack(PATH, BODY, 1200, 1000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "resent-full-refund-lacks-a-part", withExceptions = AssertionError.class)
+    void aPartThatNeverLeftIsNotTakenForOneWithoutACard() {
+        useUpTheCard(", {\"seller\": \"b\", \"amount\": 1000}");
+        shop.failLate(OperationType.REFUND);
+        refundAllBut("f.all-1");
+        long first = refundAll().number("amount");
+        restoreAndBook(600);
+
+        assertThat(refundAll().number("amount")).isEqualTo(first);
     }
 
     @Test
