@@ -7,7 +7,7 @@ plant one-report elections replica/RestartRule 'abandoned.contains(peer))' 'true
 plant no-peer-term close-calls replica/RestartRule 'log.raiseTerm(each.term)' '{}'
 plant no-nonce close-calls replica/RestartRule 'report.nonce != nonce || ' ''
 plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isBefore(floor)' false
-plant vote-not-spent elections raft/LogAdapter '.setVotedFor(self)' ''
+plant vote-not-spent close-calls raft/LogAdapter '.setVotedFor(self)' ''
 
 # Quorum marks, a rule at a time.
 plant out-without-leaving absences replica/QuorumKeeper 'QuorumMark.Stage.LEAVING' 'QuorumMark.Stage.OUT'

@@ -46,7 +46,7 @@ plant any-refund-is-whole crashed-proofs gateway/InFlightCall 'longProofs.isWhol
 plant prove-again handed-proofs-short-keys gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
 plant handed-proof-is-done handed-proofs gateway/CallSafety 'ending(), proofLeftMs(nowMs)' 'ending(), 0'
 plant forget-never-sent rejections gateway/KeyUse '? Others.NONE_OF_THIS_CLUSTER : others' '? others : others'
-plant look-up-for-ever sudden-limit gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
+plant look-up-for-ever inherited-queue gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
 plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !isFailedByOperator()' false
 plant retry-without-pause faults gateway/InFlightCall ' && safety().maySend(nowMs)' ''
 plant fail-while-unanswered stuck-calls gateway/CallSafety 'else if (isIrreversible() || !profile.promisesBounds())' 'else if (false)'

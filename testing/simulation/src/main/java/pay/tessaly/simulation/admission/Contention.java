@@ -45,8 +45,7 @@ public final class Contention {
     public void suddenLimit() {
         int perS = 50;
         int holds = 30 * perS;
-        String hold = Shop.order(0, 1, "\"capture\": \"manual\",");
-        shop.runJob(holds, i -> new Shop.Call("PUT", "/v1/checkouts/h" + i + "?wait=5&until=authorized", hold));
+        authorize(holds);
         front.limit(perS);
         List<Reply> asked =
                 shop.startJob(holds, 500, i -> new Shop.Call("POST", "/v1/checkouts/h" + i + "/capture", ""));
@@ -54,6 +53,28 @@ public final class Contention {
         time.passMs(2500L * holds / perS);
         Violation.unless(asked.size() == holds, "only %s of %s captures were taken", asked.size(), holds);
         shop.expectAll(holds, i -> "/v1/checkouts/h" + i, "completed");
+    }
+
+    /** New leaders inherit half a minute's captures. Each needs a look-up, which allows a copy for less time than the queue takes. */
+    public void inheritedQueue() {
+        int perS = 20;
+        int holds = 30 * perS;
+        authorize(holds);
+        setLatency(200, 400, "\"drop_request\": 1,");
+        shop.runJob(holds, i -> new Shop.Call("POST", "/v1/checkouts/h" + i + "/capture", ""));
+        world.client().await("PUT", "/v1/gateways/gateway-1", "{\"rate\": " + perS + '}');
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        Violation.unless(time.passUntil(world::isReady, FINAL_WITHIN_MS), "the cluster didn't start again: %s", world);
+        setLatency(200, 400, "");
+        // Two calls for each capture, and the time of a third to spare.
+        time.passMs(3000L * holds / perS);
+        shop.expectAll(holds, i -> "/v1/checkouts/h" + i, "completed");
+    }
+
+    private void authorize(int holds) {
+        String hold = Shop.order(0, 1, "\"capture\": \"manual\",");
+        shop.runJob(holds, i -> new Shop.Call("PUT", "/v1/checkouts/h" + i + "?wait=5&until=authorized", hold));
     }
 
     /** A job captures holds as fast as it can, beside checkouts that need a fifth of the gateway. */

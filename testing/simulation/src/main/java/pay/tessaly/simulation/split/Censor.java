@@ -6,10 +6,10 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Message;
 
 /** Takes messages out of packets. */
-final class Censor {
+public final class Censor {
     private Censor() {}
 
-    static byte[] without(byte[] packet, Predicate<Message> unwanted) {
+    public static byte[] without(byte[] packet, Predicate<Message> unwanted) {
         Decoder in = new Decoder(packet);
         Encoder kept = new Encoder().number(in.number());
         while (in.remaining() > 0) {

@@ -20,6 +20,7 @@ public final class AdmissionSuites {
                 listed("capture-burst", Contention::captureBurst, 2),
                 listed("capture-flood", story -> story.captureBurst(120_000, 100, 900), 1),
                 listed("sudden-limit", Contention::suddenLimit, 1),
+                listed("inherited-queue", Contention::inheritedQueue, 2),
                 listed("payout-run", Contention::payoutRun, 2),
                 listed("slow-gateway", Contention::slowGateway, 2),
                 listed("stray-refusals", Contention::strayRefusals, 3),

@@ -17,6 +17,7 @@ import pay.tessaly.simulation.script.OldDisks;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.store.LostOrders;
+import pay.tessaly.simulation.store.UnstoredAcknowledgements;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -37,6 +38,15 @@ final class TakeOverSuites {
                                 "lost-orders",
                                 time -> Shape.small(time).withNodes(3, 0).withFaultyMs(1),
                                 world -> List.of(new LostOrders(world))),
+                        3),
+                new Suites.Listed(
+                        new Suite(
+                                "unstored-acknowledgements",
+                                time -> Shape.small(time)
+                                        .withNodes(3, 0)
+                                        .withShards(2, 3)
+                                        .withFaultyMs(1),
+                                world -> List.of(new UnstoredAcknowledgements(world))),
                         3),
                 new Suites.Listed(
                         new Suite(
