@@ -29,7 +29,7 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 | --- | --- |
 | Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [the figures of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md) |
 | The first four changes | [The collector](collector.md), [log segments](log-segments.md), [batching](batching.md), [thread hops](thread-hops.md) |
-| The hot path | [Checkouts as views](checkout-views.md), [calls and rounds](calls-and-rounds.md), [the ledger on bytes](ledger-on-bytes.md) |
+| The hot path | [Capacity against 0.4.0](capacity.md), [checkouts as views](checkout-views.md), [calls and rounds](calls-and-rounds.md), [the ledger on bytes](ledger-on-bytes.md) |
 | The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [reactors and shards](reactors-and-shards.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md), [the tick](tick.md) |
 | The JVM | [Warm-up](warm-up.md), [the rehearsal](rehearsal.md), [inlining](inlining.md), [touching the heap](heap-touch.md) |
 | Storage and HTTP | [Commands in the log](commands-in-the-log.md), [the journal's file](journal-file.md), [the indexes' memory](index-memory.md), [HTTP](http.md), [other calls](other-calls.md), [JSON](json.md), [the index of keys](key-index.md), [short records](short-records.md) |
