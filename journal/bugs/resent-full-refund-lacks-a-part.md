@@ -1,6 +1,6 @@
 # resent-full-refund-lacks-a-part
 
-**Found by** a model-run test on real processes, which sent every request again after a restore from a backup. **Fixed,** but for one rare case of a funded leg.
+**Found by** a model-run test on real processes, which sent every request again after a restore from a backup. **Fixed,** but for one rare case of a funded leg, when no part at all reached the gateway.
 
 **How it showed.** Two of a full refund's three parts had reached the gateway. Sent again unchanged, it got 409 `id_reused` and read 404. The third leg stayed unrefunded, and nothing listed it.
 
@@ -17,18 +17,23 @@
 **Fix.** Each part's `metadata.terms` has a bit for each leg that got a part (`RefundTerms`), so any part that arrived names them all. A refund that a restore books keeps those bits.
 The full refund then takes just those legs. A missing part is saved as an unsent refund, which the operator sends or fails at the resume. One that is first sent again after the resume is made at once, as a single refund is.
 
+**Those bits didn't say whether a part needed a call.** Take a leg with a gift card, whose card part a refund and a chargeback had used up. That refund fails late, and a full refund's part for the leg then never leaves.
+`LegPast` found the earlier state in which only the gift card's share remained, and booked the part for that alone: the full refund came back as 1,200 in place of 1,800.
+A second set of bits now names the parts without a call, and only those are judged by an earlier state. Naming these, and not the parts with a call, leaves the terms of most full refunds as they were.
+
 | Also considered | Why not |
 | --- | --- |
 | Compare the capture's time with the refund's | They come from two clocks, and it mends only the first row |
 | List every leg with money left as unsent | `--send-unsent` would refund a leg that nobody asked to refund |
 | Put each part's amount in the terms too | Up to 50 amounts in each of 50 requests |
 
-**Cost.** Up to 17 characters in the terms of a part, if the full refund covers several legs.
+**Cost.** Up to 17 characters in the terms of a part, if the full refund covers several legs, and up to 17 more if a part has no call.
 
 **Limits.** A missing part takes what its leg has left now. Parts that 0.4 made have no terms, so they keep the guess, or the 409 below the level of 0.5.
 
-**What stays.** The bits don't say whether a part needed a call. Take a leg with a gift card, whose card part a refund and a chargeback had used up. That refund fails late, and a full refund's part for the leg then never leaves.
-`LegPast` finds the earlier state in which only the gift card's share remained, and books the part for that alone: the full refund comes back as 1,200 in place of 1,800. The rest stays refundable.
-A second set of bits, for the parts with a call, should mend it. That hasn't been tried.
+**What stays.** If no part reached the gateway, there are no terms to read. With that funded leg alone, a full refund of 800 comes back as 200, and the rest stays refundable.
+The backup and the gateway's record are the same as for a full refund of 200 that came before the late failure and needed no call, so no rule gets both right.
+Refusing both would lose a refund that had succeeded, for the sake of one that was pending.
 
-**Test.** `ResentFullRefundTest`, from `takesNoLegThatWasCapturedLater` to `takesNothingOfALegThatAnUnsentRefundHadTaken`. Its `aPartThatNeverLeftIsNotTakenForOneWithoutACard` is expected to fail.
+**Test.** `ResentFullRefundTest`, from `takesNoLegThatWasCapturedLater` to `takesNothingOfALegThatAnUnsentRefundHadTaken`. `andBesideAPartThatTheGatewayShows` and `aPartThatNeverLeftIsNotTakenForOneWithoutACard` cover the second set of bits.
+`norIsOneOfAFullRefundThatLeftNoTrace` is expected to fail.

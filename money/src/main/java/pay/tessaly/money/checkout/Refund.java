@@ -49,6 +49,7 @@ public final class Refund extends OneStepSaga {
     private static final int USUAL = TERMS + 4;
     private static final int NOTE_LOST = TERMS + 5;
     private static final int LOST_PARTS = TERMS + 6;
+    private static final int LOST_PARTS_WITHOUT_CALL = TERMS + 7;
 
     private final String key;
     private final String seller;
@@ -68,7 +69,7 @@ public final class Refund extends OneStepSaga {
     /** It was booked from its row, which names the key but has no reason or metadata. */
     private boolean isNoteLost;
 
-    private long lostParts;
+    private RefundTerms.Parts lostParts = RefundTerms.Parts.NONE;
 
     private Refund(String key, String seller, String currency, String capture, long createdAtMs, RefundShares shares) {
         super(createdAtMs);
@@ -99,7 +100,7 @@ public final class Refund extends OneStepSaga {
             Allocation asked,
             RefundNote note,
             @Nullable Lost known,
-            long fullRefundParts,
+            RefundTerms.Parts fullRefundParts,
             Refundable refundable,
             Context context) {
         Order order = checkout.order();
@@ -119,7 +120,7 @@ public final class Refund extends OneStepSaga {
                 ? note
                 : new RefundNote(note.reason(), note.metadata(), lost.keyName());
         refund.isNoteLost = lost != null && note.equals(RefundNote.NONE);
-        refund.lostParts = lost == null ? 0 : lost.fullRefundParts();
+        refund.lostParts = lost == null ? RefundTerms.Parts.NONE : lost.fullRefundParts();
         boolean hasNewTerms = shownTerms == null && context.level().atLeast(FeatureLevel.V0_5);
         refund.followsRestore = hasNewTerms && context.isRestored();
         refund.gateway = checkout.gateway();
@@ -276,8 +277,8 @@ public final class Refund extends OneStepSaga {
         return shares;
     }
 
-    /** The {@link RefundTerms#fullRefundParts} that a restore found at the gateway, or 0. */
-    long lostParts() {
+    /** The {@link RefundTerms#fullRefundParts} that a restore found at the gateway, if any. */
+    RefundTerms.Parts lostParts() {
         return lostParts;
     }
 
@@ -300,7 +301,8 @@ public final class Refund extends OneStepSaga {
                 .number(PLATFORM_SHARE, shares.platformShare())
                 .nested(USUAL, shares.usual())
                 .flag(NOTE_LOST, isNoteLost)
-                .number(LOST_PARTS, lostParts)
+                .number(LOST_PARTS, lostParts.begun())
+                .number(LOST_PARTS_WITHOUT_CALL, lostParts.withoutCall())
                 .end();
         split().write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
@@ -308,7 +310,7 @@ public final class Refund extends OneStepSaga {
     }
 
     public static Refund read(String key, Decoder in) {
-        TaggedFields fields = TaggedFields.readIfAny(in, LOST_PARTS);
+        TaggedFields fields = TaggedFields.readIfAny(in, LOST_PARTS_WITHOUT_CALL);
         Refund refund = new Refund(
                 key,
                 in.text(),
@@ -324,7 +326,7 @@ public final class Refund extends OneStepSaga {
         refund.terms = fields.text(TERMS);
         refund.followsRestore = fields.flag(FOLLOWS_RESTORE);
         refund.isNoteLost = fields.flag(NOTE_LOST);
-        refund.lostParts = fields.number(LOST_PARTS);
+        refund.lostParts = new RefundTerms.Parts(fields.number(LOST_PARTS), fields.number(LOST_PARTS_WITHOUT_CALL));
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);

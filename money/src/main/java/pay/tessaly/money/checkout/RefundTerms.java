@@ -12,18 +12,30 @@ import pay.tessaly.money.journal.Split;
  * shares depend on the order in which the leg's refunds were asked for.
  *
  * <pre>
- * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] [*parts] :created:key
+ * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] [*parts [-those without a call]] :created:key
  * </pre>
  *
- * @param fullRefundParts for a part of a full refund that covers several legs, a bit for each leg that got a part, by the sellers'
- *     names. Otherwise 0
+ * @param fullRefundParts for a part of a full refund that covers several legs, all its parts. Otherwise none
  */
-public record RefundTerms(RefundShares shares, long fullRefundParts, long createdAtMs, String keyName) {
+public record RefundTerms(RefundShares shares, Parts fullRefundParts, long createdAtMs, String keyName) {
     private static final Pattern TEXT = Pattern.compile("(?<fee>\\d{1,18}):(?<tax>\\d{1,18})"
             + "(?:/(?<platform>\\d{1,12})/(?<usualFee>\\d{1,12})/(?<usualTax>\\d{1,12}))?"
             + "(?<sources>(?:\\+\\d{1,12}){0," + Funding.MAX_SOURCES + "})"
-            + "(?:\\*(?<parts>\\d{1,18}))?"
+            + "(?:\\*(?<parts>\\d{1,18})(?:-(?<withoutCall>\\d{1,18}))?)?"
             + ":(?<created>\\d{1,15}):(?<key>[!-~]{0,200})");
+
+    /** Each has a bit for a leg, by the sellers' names: the legs that got a part, and those whose part gave the card nothing. */
+    public record Parts(long begun, long withoutCall) {
+        static final Parts NONE = new Parts(0, 0);
+
+        Parts and(Parts more) {
+            return new Parts(begun | more.begun, withoutCall | more.withoutCall);
+        }
+
+        boolean hasCall(long bit) {
+            return (begun & ~withoutCall & bit) != 0;
+        }
+    }
 
     /** @param ofLeg the sources that the leg was sold with */
     String text(Funding ofLeg) {
@@ -41,8 +53,11 @@ public record RefundTerms(RefundShares shares, long fullRefundParts, long create
                     .append(usual.tax());
         }
         ofLeg.byName().forEach(share -> text.append('+').append(shares.funding().amountOf(share.source())));
-        if (fullRefundParts != 0) {
-            text.append('*').append(fullRefundParts);
+        if (fullRefundParts.begun != 0) {
+            text.append('*').append(fullRefundParts.begun);
+        }
+        if (fullRefundParts.withoutCall != 0) {
+            text.append('-').append(fullRefundParts.withoutCall);
         }
         return text.append(':').append(createdAtMs).append(':').append(keyName).toString();
     }
@@ -70,7 +85,8 @@ public record RefundTerms(RefundShares shares, long fullRefundParts, long create
         }
         Split usual = parts.group("platform") == null ? null : new Split(amount, usualFee, usualTax);
         var shares = new RefundShares(new Split(amount, fee, tax), funding, platformShare, usual);
-        return new RefundTerms(shares, number(parts, "parts"), number(parts, "created"), parts.group("key"));
+        var named = new Parts(number(parts, "parts"), number(parts, "withoutCall"));
+        return new RefundTerms(shares, named, number(parts, "created"), parts.group("key"));
     }
 
     private static long[] sourcesIn(Matcher parts) {

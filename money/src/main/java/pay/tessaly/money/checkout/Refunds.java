@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.checkout.RefundTerms.Parts;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.Declines;
@@ -54,7 +55,7 @@ record Refunds(
         }
         RefundNote note = context.level().atLeast(FeatureLevel.V0_3) ? asked.note() : RefundNote.NONE;
         Refund refund = Refund.start(
-                key, checkout, leg, asked.amount(), asked.allocation(), note, lost, 0, refundable, context);
+                key, checkout, leg, asked.amount(), asked.allocation(), note, lost, Parts.NONE, refundable, context);
         if (refund.isFinal() && !mayFail) {
             return Verdict.WOULD_FAIL;
         }
@@ -152,7 +153,7 @@ record Refunds(
                         || parts.stream().allMatch(part -> part.sources == null || part.sources.isEmpty()))) {
             return Verdict.WOULD_FAIL;
         }
-        long bits = bitsOf(parts, checkout, context.level());
+        Parts bits = bitsOf(parts, checkout, context.level());
         List<String> ids = new ArrayList<>();
         for (Part part : parts) {
             if (part.made != null || start(part, bits, checkout, asked.note(), context)) {
@@ -180,22 +181,39 @@ record Refunds(
             long bit,
             @Nullable Refund made,
             @Nullable Funding sources) {
-        long lostParts() {
-            return made == null || bit == 0 ? 0 : made.lostParts();
+        Parts lostParts() {
+            return made == null || bit == 0 ? Parts.NONE : made.lostParts();
         }
     }
 
-    /** The parts that a lost cluster began, as those that reached the gateway name them. It is 0 if none does. */
-    private static long lostParts(List<Part> parts) {
-        return parts.stream().mapToLong(Part::lostParts).reduce(0, (some, more) -> some | more);
+    /** The parts that a lost cluster began, as those that reached the gateway name them. */
+    private static Parts lostParts(List<Part> parts) {
+        return parts.stream().map(Part::lostParts).reduce(Parts.NONE, Parts::and);
     }
 
-    private long bitsOf(List<Part> parts, Checkout checkout, FeatureLevel level) {
-        return parts.stream()
+    private Parts bitsOf(List<Part> parts, Checkout checkout, FeatureLevel level) {
+        long begun = parts.stream()
                 .filter(part -> part.made != null
                         || (part.sources == null ? left(part, checkout, level) > 0 : !part.sources.isEmpty()))
                 .mapToLong(Part::bit)
                 .sum();
+        long withCall = parts.stream()
+                .mapToLong(part -> hasCall(part, checkout, level) ? part.bit : 0)
+                .sum();
+        return new Parts(begun, begun & ~withCall);
+    }
+
+    private boolean hasCall(Part part, Checkout checkout, FeatureLevel level) {
+        if (part.made != null) {
+            return part.made.shares().card() > 0;
+        }
+        long left = leftWithCard(part, checkout, level);
+        if (left <= 0) {
+            return false;
+        }
+        Order.Leg sold = checkout.sold(part.leg);
+        LegBalance balance = refundable.find(checkout.key(), sold.seller());
+        return balance.nextFunding(sold, left).total() < left;
     }
 
     /**
@@ -207,7 +225,7 @@ record Refunds(
         // A missing part never reached the gateway if the others name it. Without names, only legs that were sold
         // together are taken so.
         boolean mayHaveGrown =
-                (checkout.perLeg() != null && lostParts(parts) == 0) || !level.atLeast(FeatureLevel.V0_5);
+                (checkout.perLeg() != null && lostParts(parts).begun() == 0) || !level.atLeast(FeatureLevel.V0_5);
         return parts.stream()
                         .anyMatch(
                                 part -> part.made != null && !part.made.seller().equals(part.seller))
@@ -256,8 +274,10 @@ record Refunds(
             long bit = coversSeveral ? 1L << parts.size() : 0;
             parts.add(new Part(key, checkout.order().legOf(seller), seller, bit, sagas.find(key), null));
         });
-        long named = lostParts(parts);
-        parts.removeIf(part -> named != 0 && (named & part.bit) == 0 && part.lostParts() == 0);
+        Parts named = lostParts(parts);
+        parts.removeIf(part -> named.begun() != 0
+                && (named.begun() & part.bit) == 0
+                && part.lostParts().begun() == 0);
         if (!mayCall || parts.stream().anyMatch(part -> part.made != null)) {
             parts.replaceAll(part -> part.made != null
                     ? part
@@ -267,19 +287,22 @@ record Refunds(
                             part.seller,
                             part.bit,
                             null,
-                            sourcesOf(part, named != 0, checkout, context)));
+                            sourcesOf(part, named, checkout, context)));
         }
         return parts;
     }
 
-    /** @param wasBegun whether it is known to have found something left */
-    private @Nullable Funding sourcesOf(Part part, boolean wasBegun, Checkout checkout, Context context) {
+    /** A part that is named had found something left. */
+    private @Nullable Funding sourcesOf(Part part, Parts named, Checkout checkout, Context context) {
+        if (named.hasCall(part.bit)) {
+            return null;
+        }
         Funding sources = withoutCard(checkout, part.leg, LegPast.ALL, context);
-        return wasBegun && sources != null && sources.isEmpty() ? null : sources;
+        return named.begun() != 0 && sources != null && sources.isEmpty() ? null : sources;
     }
 
     /** Returns whether anything was left to refund. */
-    private boolean start(Part part, long bits, Checkout checkout, RefundNote note, Context context) {
+    private boolean start(Part part, Parts bits, Checkout checkout, RefundNote note, Context context) {
         if (part.sources != null) {
             var asked = new CheckoutCommand.AskRefund(
                     checkout.key(), Saga.idOf(part.key), part.seller, part.sources.total(), note);

@@ -329,16 +329,46 @@ class ResentFullRefundTest {
         assertComesBack(PATH, BODY, 1200, 1000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartThatNeverLeftIsNotTakenForOneWithoutACard(boolean isRestBookedFirst) {
+        useUpTheCard(", {\"seller\": \"b\", \"amount\": 1000}");
+        shop.failLate(OperationType.REFUND);
+        refundAllBut("f.all-1");
+        assertThat(refundAll().number("amount")).isEqualTo(1800);
+        if (isRestBookedFirst) {
+            restoreAndBook(600);
+        } else {
+            shop.restoreAndPromote();
+            shop.refund("c", "a", 600);
+            shop.steps.await("can_resume");
+            shop.world.client().insist("PUT", PATH, BODY, _ -> {});
+            shop.world.time().passMs(5000);
+            shop.steps.book();
+        }
+
+        Reply again = refundAll();
+        assertThat(again.text("status") + ' ' + again.number("amount")).isEqualTo("pending 1800");
+        shop.steps.await("can_resume");
+        assertThat(refunded()).containsExactly(1000L);
+        shop.steps.resume("{\"unsent\": \"send\"}");
+        shop.world.time().passMs(10_000);
+        assertThat(refundAll().text("status")).isEqualTo("succeeded");
+        assertThat(refunded()).containsExactly(1000L, 300L);
+    }
+
     @Test
     @ExpectedToFail(value = "resent-full-refund-lacks-a-part", withExceptions = AssertionError.class)
-    void aPartThatNeverLeftIsNotTakenForOneWithoutACard() {
-        useUpTheCard(", {\"seller\": \"b\", \"amount\": 1000}");
+    void norIsOneOfAFullRefundThatLeftNoTrace() {
+        useUpTheCard("");
         shop.failLate(OperationType.REFUND);
         refundAllBut("f.all-1");
         long first = refundAll().number("amount");
         restoreAndBook(600);
 
-        assertThat(refundAll().number("amount")).isEqualTo(first);
+        Reply again = refundAll();
+        assertThat(again.isSuccess() ? "" + again.number("amount") : again.text("code"))
+                .isIn("" + first, "never_made");
     }
 
     @Test
