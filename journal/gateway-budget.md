@@ -25,14 +25,14 @@ Simulated, with seeds 3001 to 3020, which had no part in any choice. None failed
 | `pending-payouts` | All | 10.5% | |
 | `waiting-crowd`, `stray-refusals` | All | | |
 
-`ManyNodesBudgetTest` runs the real budgets and rounds without the shards, at three times the capacity. The owner dies with a third of the nodes. One seed each, with 7 to 8 packets a second from each node.
+`ManyNodesBudgetTest` runs the real budgets and rounds without the shards, at three times the capacity. The owner dies with half of the nodes. The table has seed 1. A run in which a third died had 7 to 8 packets a second from each node.
 
 | Nodes | Calls a second | Capacity used | Refused | Slowest checkout |
 | --- | --- | --- | --- | --- |
-| 12 | 100, learned | 98% | 2.3% | 6.0 s |
-| 100 | 3,000, learned | 99% | 3.1% | 5.7 s |
-| 1,000 | 3,000, learned | 98% | 2.6% | 6.6 s |
-| 1,000 | 1,000, declared | 94% | 0 | 5.6 s |
+| 12 | 100, learned | 91% | 2.6% | 5.8 s |
+| 100 | 3,000, learned | 91% | 2.4% | 5.8 s |
+| 1,000 | 3,000, learned | 92% | 2.3% | 7.0 s |
+| 1,000 | 1,000, declared | 89% | 0 | 6.7 s |
 
 On real processes, one run each:
 
@@ -55,7 +55,8 @@ The model is `RatekeeperTest`. "Held back" counts the starts of 300 in which str
 | Every lane gets 50 at least | A run alone at a gateway of 50 had 20% refused | Only once a cut was in vain |
 | The oldest refused call goes first | 45 refunds that are always refused took every turn | It only pauses less |
 | An owner shares the rate among those that it hears | When the first half of 100 nodes died, they hid the rest from every new owner. Each took the whole rate, and 56% of the capacity was used | An owner's neighbours head its tree, and one that hears few waits 6 s |
-| Before the upgrade, each node runs the same test for strays | The old mistake: 55 to 62% refused in 3 seeds of 6 | Alone it takes five vain cuts: 6.2% on average. One seed reached 10.5% on the way, so that suite allows 15% |
+| That wait is 6 s | When half of 12 nodes died, 5 seeds of 10 used under 85% of the capacity, and one 80%. For a time the test hid this by killing only a third | It is 3 s, and half die again: 30 seeds used 89 to 96%. A side that is cut off now takes the whole rate 3 s sooner |
+| Before the upgrade, each node runs the same test for strays | The old mistake: 55 to 62% refused in 3 seeds of 6 | Alone it takes five vain cuts: 6.2% on average. Raising the suite's limit to 15% after a seed had 10.5% was a mistake. It is 10% again, which [3 seeds of 30 exceed](bugs/nodes-overrun-gateway-before-upgrade.md) |
 | Only the calls' pauses slow a node until the first lease | A burst of captures went out three times: 15 to 18% refused, and `capture-burst` failed 3 seeds of 12 | Spreading first repeats over 2 s failed 3 of 24, and all requests 1 of 24. Over 4 s, none of 16 |
 | Checkouts have no share | They queued behind such a burst, and 7% were refused | They get a quarter |
 | A shopper's read keeps its place in the queue | 800 that were queued under a first, high estimate kept checkouts out: 4 seeds of 12 | It steps back to the polls: none of 24 |
@@ -65,5 +66,5 @@ The model is `RatekeeperTest`. "Held back" counts the starts of 300 in which str
 - **Size.** We expected to halve the code, and didn't. With the scheduler, it had 2,164 lines and 96 named constants, and has 1,772 and 42, besides the table in `Work`. The detectors' 823 lines became about 260, but the lease and its rounds take about 290,
   and the queue, the slow start, the backlog of an outage and the scheduler's meters stay.
 - **The rule of admission has four paces:** the leased rate, a slow lane's, the node's own lately, and its best before an outage. A gateway that is silent, or has refused nothing, shows no rate.
-- **More nodes than calls a second.** Each idle node may send one request at once. An early version on 1,000 nodes at 100 a second had 24% refused, and 8% with the rate declared. Nothing was changed for that.
+- **More nodes than calls a second.** Each idle node may send one request at once. So 1,000 nodes [overrun a gateway of 100 a second](bugs/many-nodes-overrun-small-gateway.md), and that test is expected to fail.
 - **Under a declared rate every call takes the node's lock and queue.** That wasn't timed.

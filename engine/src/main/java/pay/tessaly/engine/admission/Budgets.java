@@ -107,7 +107,7 @@ public final class Budgets implements Topic<CallCounts> {
                 // The first round only starts the counts. And nodes that have just fallen silent still spend their
                 // shares.
                 boolean waits = lastMs == Long.MIN_VALUE
-                        || (heardMostMs < nowMs && nowMs < heardMostMs + 2 * GatewayBudget.OWNERLESS_MS);
+                        || (heardMostMs < nowMs && nowMs < heardMostMs + GatewayBudget.OWNERLESS_MS);
                 Lease next = waits ? lease : own.next(result.answer(), nodes, nowMs - lastMs, most);
                 loop.schedule(Math.max(0, nowMs + ROUND_MS - loop.nowMs()), () -> run(own, next, nowMs));
             });

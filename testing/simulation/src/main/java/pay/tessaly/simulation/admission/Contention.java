@@ -160,15 +160,6 @@ public final class Contention {
 
     /** Three times what the gateway takes, then with timeouts or silence. */
     public void brownout() {
-        brownout(0.1);
-    }
-
-    /** Each node has to learn its part alone, from fewer refusals. */
-    public void brownoutBeforeUpgrade() {
-        brownout(0.15);
-    }
-
-    private void brownout(double mostRefusedShare) {
         front.limit(capacity);
         shop.sell(1.5 * capacity, 10_000);
         expectUsed(2 * shop.sell(1.5 * capacity, 40_000).acceptedPerS() / capacity);
@@ -176,7 +167,7 @@ public final class Contention {
                 800, 4000, time.chance(0.5) ? "\"silent\": true," : "\"drop_request\": 0.15, \"drop_response\": 0.15,");
         shop.sell(1.5 * capacity, 40_000);
         setLatency(200, 400, "");
-        finish(mostRefusedShare);
+        finish(0.1);
     }
 
     /** The same overload, while one node after another is down or deaf for 8 s, and so whichever owns the budget. */

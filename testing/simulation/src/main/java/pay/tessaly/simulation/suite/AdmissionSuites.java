@@ -26,7 +26,7 @@ public final class AdmissionSuites {
                 listed("stray-refusals", Contention::strayRefusals, 3),
                 listed("pending-payouts", Contention::pendingPayouts, 2),
                 listed("brownout", Contention::brownout, 2),
-                listed("brownout-before-upgrade", Contention::brownoutBeforeUpgrade, 1, FeatureLevel.V0_4),
+                listed("brownout-before-upgrade", Contention::brownout, 1, FeatureLevel.V0_4),
                 listed("lost-owner", Contention::lostOwner, 2),
                 listed("declared-rate", Contention::declaredRate, 2),
                 new Suites.Listed(

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.gather.ScatterGather;
@@ -36,6 +38,7 @@ class ManyNodesBudgetTest implements Loop {
     private final Timeline time = new Timeline(1, null);
     private final List<ScatterGather> trees = new ArrayList<>();
     private final List<GatewayBudget> budgets = new ArrayList<>();
+    private FeatureLevel level = FeatureLevel.LATEST;
     private int owner;
     private int firstDead;
     private int dead;
@@ -52,14 +55,40 @@ class ManyNodesBudgetTest implements Loop {
 
     @ParameterizedTest
     @CsvSource({"12, 100, false", "100, 3000, false", "1000, 3000, false", "1000, 1000, true"})
-    void anOverloadedGatewayIsSharedThoughItsOwnerDiesWithAThirdOfTheNodes(int nodes, int perS, boolean isDeclared) {
+    void anOverloadedGatewayIsSharedThoughItsOwnerDiesWithHalfOfTheNodes(int nodes, int perS, boolean isDeclared) {
+        expectSharing(nodes, perS, isDeclared);
+    }
+
+    @Test
+    @ExpectedToFail(value = "many-nodes-overrun-small-gateway", withExceptions = AssertionError.class)
+    void aGatewayIsSharedByMoreNodesThanItTakesCallsASecond() {
+        expectSharing(1000, 100, false);
+    }
+
+    /** The limit of the suite brownout-before-upgrade, which its few nodes exceed only in some seeds. */
+    @Test
+    @ExpectedToFail(value = "nodes-overrun-gateway-before-upgrade", withExceptions = AssertionError.class)
+    void fewCallsAreRefusedBeforeTheUpgrade() {
+        level = FeatureLevel.V0_4;
+        overload(12, 100, false);
+        sell(150, 15_000);
+        time.passUntil(() -> open == 0, 15_000);
+
+        assertThat((double) refused / sent).isLessThan(0.1);
+    }
+
+    private void overload(int nodes, int perS, boolean isDeclared) {
         start(nodes, perS, isDeclared);
         sell(1.5 * perS, 10_000);
         sent = 0;
         refused = 0;
         sell(1.5 * perS, 10_000);
+    }
+
+    private void expectSharing(int nodes, int perS, boolean isDeclared) {
+        overload(nodes, perS, isDeclared);
         firstDead = owner;
-        dead = nodes / 3;
+        dead = nodes / 2;
         sell(1.5 * perS, 15_000);
         double used = (sent - refused) / 25.0 / perS;
         time.passUntil(() -> open == 0, 15_000);
@@ -90,12 +119,7 @@ class ManyNodesBudgetTest implements Loop {
                 .toList();
         View view = new View();
         view.adopt(new Placement(
-                1,
-                1,
-                true,
-                members,
-                List.of(),
-                ClusterLevel.at(FeatureLevel.LATEST).addTo(Map.of())));
+                1, 1, true, members, List.of(), ClusterLevel.at(level).addTo(Map.of())));
         Lease declared = Lease.declared(isDeclared ? perS : 0, 0, 0, nodes);
         for (Member member : members) {
             String name = member.name();
