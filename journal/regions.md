@@ -23,7 +23,8 @@ The setting was one zone's name, and is now one name a line. An older node would
 | Never, without an operator | A shard with two replicas there would have no margin for as long as nobody looks |
 
 The half hour is a judgement, not a measurement: long enough for most losses of power or network, and short against the life of the disks that are left.
-The cost is real. With three replicas in ten zones, a zone's shards used to be whole again after about 150 s, and now can spare no node for 30 minutes.
+At first every cluster waited (3417cd6f). That was wrong for nearby zones, where a copy is cheap: a model-run test with three replicas in three zones had 25 shards with no margin three minutes after the outage.
+The wait now needs `leader-zone`, which is how an operator says that the zones are far apart. Five replicas are no such sign, since they are the default from five nodes on.
 
 The plain rule, "no node of the zone is alive", fails as the zone returns: its first node ends the wait, and the others have long counted as dead. They now get 60 s from then. The planted bug
 `zone-returns-with-its-first-node` shows it on the first seed. A zone of one node is left out, since nothing then tells a zone's outage from a lost disk. A new child of a split has nothing to copy, and moves at once.

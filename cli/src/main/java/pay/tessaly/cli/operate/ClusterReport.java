@@ -97,12 +97,12 @@ public record ClusterReport(JsonNode json) {
             out.println(Stream.concat(
                             Stream.of(json.path("leader_zone").asString()), texts(json.path("fallback_zones")).stream())
                     .collect(Collectors.joining(", or else in ", "Leaders are kept in the zone ", ".")));
-        }
-        for (String zone : texts(json.path("silent_zones"))) {
-            out.printf(
-                    "No node of the zone %s answers. Its replicas are rebuilt once that has lasted %d minutes, or"
-                            + " when you remove its nodes.%n",
-                    zone, SilentZones.PATIENCE.toMinutes());
+            for (String zone : texts(json.path("silent_zones"))) {
+                out.printf(
+                        "No node of the zone %s answers. Its replicas are rebuilt once that has lasted %d minutes, or"
+                                + " when you remove its nodes.%n",
+                        zone, SilentZones.PATIENCE.toMinutes());
+            }
         }
         new Survival(json).describe().ifPresent(line -> out.println(line + marginNow()));
         out.println(archive);

@@ -203,9 +203,13 @@ public final class Planner {
         return node.mayHost(shard.kind()) ? Reason.BALANCE : Reason.UNWANTED;
     }
 
-    /** An operator ends the wait for a silent zone by removing its nodes. A new child has nothing to copy, so it never waits. */
+    /**
+     * A silent zone is waited for only where zones are far apart, which an operator says by choosing the leaders' zones. Removing
+     * a node ends the wait. A new child has nothing to copy, so it never waits.
+     */
     private boolean isAwaited(Member node, Shard shard) {
-        return node.state() == Member.State.ACTIVE
+        return !leaderZones.inOrder().isEmpty()
+                && node.state() == Member.State.ACTIVE
                 && health.isAwaited(node.zone())
                 && !placement.splits().isNew(shard.id());
     }

@@ -263,6 +263,8 @@ class PlannerTest {
     @Test
     void aZoneThatIsWaitedForKeepsItsReplicasButForThoseOfARemovedNode() {
         Model model = new Model(nodes(0, 9, 3), new Founding.Replicas(5, 5), 12, 12);
+        model.placement = model.placement.configured(LeaderZones.SETTING, "z0");
+        model.settle();
         List.of("n0", "n3", "n6").forEach(node -> model.presence.put(node, Health.Presence.DEAD));
         model.awaitedZones.add("z0");
         model.settle();
@@ -276,6 +278,16 @@ class PlannerTest {
         model.awaitedZones.clear();
         model.settle();
         assertThat(model.replicas("a")).doesNotContainKeys("n3", "n6");
+    }
+
+    @Test
+    void withNoLeadersZoneASilentZoneIsRebuiltAtOnce() {
+        Model model = new Model(nodes(0, 6, 3), 12, 12);
+        List.of("n0", "n3").forEach(node -> model.presence.put(node, Health.Presence.DEAD));
+        model.awaitedZones.add("z0");
+        model.settle();
+
+        assertThat(model.replicas("a")).doesNotContainKeys("n0", "n3");
     }
 
     @Test
