@@ -22,7 +22,7 @@ The prototype also let reads of balances through. They wait here, since a restor
 
 ## What it costs
 
-[The archive's page](../docs/archive.md#what-it-costs) has the figures for a folder. On 8 cores that the nodes shared with the load generator and the gateway, both sides of the comparison missed 100 ms at 5,000 a second: 106 ms without the archive, and 176 with it.
+[The archive's page](../docs/operating/archive.md#what-it-costs) has the figures for a folder. On 8 cores that the nodes shared with the load generator and the gateway, both sides of the comparison missed 100 ms at 5,000 a second: 106 ms without the archive, and 176 with it.
 The added time grows with the load on the reactors, likely because an entry crosses threads five times on its way to the store and back. That wasn't profiled, and nothing has run at 25,000 a second.
 
 ## A store that is down

@@ -3,7 +3,7 @@
 **Problem.** After a lost answer, a node must know that a key has made nothing, and never will. It inferred that from a wait and an empty search, which is sound only while the gateway keeps its bounds. [Two broken bounds](bugs/two-broken-bounds-pay-twice.md)
 paid twice, and [the wait](bugs/stored-500-after-slow-start-is-late.md) could miss the minute. Both files prove that the plain protocol has no cure. The missing fact is the adapter's, so the adapter should state it.
 
-**The call.** `POST /v1/keys/close` bars a key for good, and lists the operations that have its reference. [The manual](../docs/adapters.md#closing-a-key) has its rules. A node at such a gateway sends each key until one copy may have run, and then closes it.
+**The call.** `POST /v1/keys/close` bars a key for good, and lists the operations that have its reference. [The manual](../docs/guides/adapters.md#closing-a-key) has its rules. A node at such a gateway sends each key until one copy may have run, and then closes it.
 
 | Choice | Why |
 | --- | --- |

@@ -4,7 +4,7 @@
 and nine bugs of late or refused payments stayed open. Of 300 seeds, `waiting-crowd` failed 24, `payout-run` 9, `pending-payouts` 7 and `capture-burst` 5. The missing fact was what the other nodes send.
 
 **Decision.** One owner sums all nodes' counts, runs the only controller, and tells all the same lease: the rates and the totals. Each node works its share out from its own part of those totals, so
-a lease has the same size for 3 nodes and for 1,000. Shares follow demand, which makes the nodes' queues act as one. [The manual](../docs/gateway-budget.md) has the behaviour, and 7d947643 the old code.
+a lease has the same size for 3 nodes and for 1,000. Shares follow demand, which makes the nodes' queues act as one. [The manual](../docs/operating/gateway-budget.md) has the behaviour, and 7d947643 the old code.
 
 | Choice | Instead of | Because |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 **Problem.** On 992 nodes, with 1,984 checkout shards and 48 ledger shards, four idle nodes used over 80% of their core,
 and `reconcile` timed out at 213 shards. The simulation had shown the first, as 3,137 packets a second to the busiest
-node, but nothing failed on it. The suites `growth` and `nodes-N` now do. [Scaling](../docs/scaling.md) has today's counts.
+node, but nothing failed on it. The suites `growth` and `nodes-N` now do. [Scaling](../docs/operating/scaling.md) has today's counts.
 
 ## The settlement feed
 

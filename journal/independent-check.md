@@ -36,7 +36,7 @@ of per-leg capture, pending funds and 3-D Secure. `--round-trip` delays all byte
 
 ## The promises
 
-Numbers are those of [Guarantees](../docs/guarantees.md). Each check also runs on one or more spoiled copies of the record, and a
+Numbers are those of [Guarantees](../docs/concepts/guarantees.md). Each check also runs on one or more spoiled copies of the record, and a
 full run fails unless every one of them is noticed.
 
 | Promise | How it is checked |

@@ -1,6 +1,6 @@
 # Cutting the power of real nodes
 
-Killing a process doesn't drop its unsynced writes, so it can't show a missing fsync. [`scripts/power-cut.sh`](../docs/testing.md#power-cuts) shuts
+Killing a process doesn't drop its unsynced writes, so it can't show a missing fsync. [`scripts/power-cut.sh`](../docs/internals/testing.md#power-cuts) shuts
 each node's file system down instead. Builds that skip syncs show that its audit would notice. These runs are of 0.2.2, with 4 cores each:
 
 | Build | Cuts of one node, and of all | Result |

@@ -9,7 +9,7 @@ A page takes about 15 ms to write as JSON, on the reactor that also serves payme
 | A second connection between nodes for bulk answers | Not built. Both would fill the same queue in a slow link's router |
 | A fixed, small piece | Not built. 100 entries are safe at 1 Mbit/s, but would give a reader 700 entries a second from a leader that is 140 ms away |
 | A count of reads | Not built. A poll for 100 events would cost as much as a page of 10,000 |
-| **A budget in rows, a window that follows the delay, and JSON on a thread of lower priority** | Chosen. [Admission](../docs/admission.md#bulk-reads) has the numbers |
+| **A budget in rows, a window that follows the delay, and JSON on a thread of lower priority** | Chosen. [Admission](../docs/operating/overload.md#bulk-reads) has the numbers |
 
 The window is that of a delay-based transport. It doubles while a full piece takes under 20 ms longer than the quickest, and halves beyond 60 ms. A reader then rests for as long as its piece had queued. It starts again from 100 rows every 30 s, since a minimum that is never forgotten
 would be wrong once the leader moves, and one that ages would creep up with the queue that it causes.

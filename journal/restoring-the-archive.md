@@ -47,7 +47,7 @@ Two wiped disks beside a current one could go on whenever that one reaches the a
 
 ## Measured
 
-[The manual](../docs/archive.md#how-long-it-takes) has the times. In those two runs the audit found 12 and 117 orders that had reached the gateway and no node, and nothing else. All 117 had only an authorization, and no client had been shown them.
+[The manual](../docs/operating/archive.md#how-long-it-takes) has the times. In those two runs the audit found 12 and 117 orders that had reached the gateway and no node, and nothing else. All 117 had only an authorization, and no client had been shown them.
 The audit didn't yet count such holds apart in the first run. They are the price of not gating the first authorization.
 
 The suites `take-over`, `take-over-finance` and `take-over-books` replace the cluster once or twice in a run. `scripts/planted/take-over.sh` has the planted bugs.

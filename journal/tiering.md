@@ -15,7 +15,7 @@ About fifty places on a checkout shard read the history synchronously, most of t
 
 A record's value is fetched only when it is asked for. So checks that a key exists, or is of some kind, or is the latest, needed no change, and even a new id whose hash collides reads nothing from the store.
 
-The price is the saving. The aim was a fifth of the disk with 90% evicted. [The runs](../docs/planning-storage.md#what-it-saves-and-costs) gave 2.9 and 2.5 times less with 82% and 79% evicted, which works out at about 3.5 and 3 times at 90%.
+The price is the saving. The aim was a fifth of the disk with 90% evicted. [The runs](../docs/operating/planning-storage.md#what-it-saves-and-costs) gave 2.9 and 2.5 times less with 82% and 79% evicted, which works out at about 3.5 and 3 times at 90%.
 Outlines took 13 to 14% of the evicted history, and the index 7 to 12%. An outline holds the search index, the refunds and random ids; how it divides among them wasn't measured.
 
 Ledger shards evict nothing. A statement walks a seller's entries backwards, one read each, `verify` reads each replica's own copy, and accounts live in that history. Each would need a design of its own.

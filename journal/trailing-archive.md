@@ -40,4 +40,4 @@ So every promotion now depends on the gateways' feeds, unless the operator decid
 The suite `trailing` drills many moments of a store, and then takes an earlier one over with the same work folder. In 2 of 24 seeds some shards went on from their saved replay, which was beyond the store's end, and the restore refused the mixture.
 An operator can meet that with a copy of a store that lags. A saved replay beyond the log's end is now dropped. One that has only passed a hole among the log's last objects isn't noticed, unless the shards then disagree.
 
-[The manual](../docs/archive.md#what-it-costs) has the measurements, and `scripts/planted/trailing.sh` the planted bugs.
+[The manual](../docs/operating/archive.md#what-it-costs) has the measurements, and `scripts/planted/trailing.sh` the planted bugs.

@@ -8,7 +8,7 @@ Yet `4111111111111111` passed as a checkout's id and as `shopper`, and was kept 
 **Cause.** The check took any length and range that some scheme has ever issued, and one number in ten has a valid check digit. Eight earlier fixes had each added a form to find or to pass over.
 Ids weren't checked, since that rule would have refused too many.
 
-**Fix.** The promise is smaller, and [stated](../../docs/support.md#card-numbers). A number that stands alone counts only at 15 or 16 digits in a large scheme's range. Rarer cards count only with further evidence:
+**Fix.** The promise is smaller, and [stated](../../docs/guides/refunds.md#card-numbers). A number that stands alone counts only at 15 or 16 digits in a large scheme's range. Rarer cards count only with further evidence:
 a card's groups, a word such as `card` before them, or the field `payment_method`. A number that ends a word or a fraction is an id. That is narrow enough for the ids of checkouts, refunds and payouts, and for `shopper`.
 A request that was saved is still repeated, by `RulesForNew`.
 

@@ -11,7 +11,7 @@
 | Another token and the same total are sent under its id | `completed` | **Is captured** |
 
 **How it showed.** In the last row the first card pays for an order that names the second. Had the first order been stored, the same card would have paid, but the client would have got 409 `id_reused`.
-A client that repeats an unanswered request unchanged, as [the manual](../../docs/integrating.md#retries-and-idempotency) tells it to, never meets this.
+A client that repeats an unanswered request unchanged, as [the manual](../../docs/guides/integrating.md#retries-and-idempotency) tells it to, never meets this.
 
 **Cause.** A first authorization [doesn't wait for the store](../restoring-the-archive.md), so a take-over can lose its order. The new order has the same key, which the gateway rejects with 422.
 The search then shows a hold of the right amount and currency, and an operation doesn't name its token.

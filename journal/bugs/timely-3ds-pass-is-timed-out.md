@@ -19,7 +19,7 @@ So R is now the read that is sent at the deadline, which was made anyway. It mis
 | Count whatever the last read shows, however late it is answered | After an outage that charges a shopper who came minutes late |
 | More reads before the deadline | They shorten the gap, and can't close it |
 
-**What has no fix.** If that read takes over a second, an undated pass since the last answered read looks just like one that came over a second late. Neither counts. This is [an assumption](../../docs/guarantees.md#what-they-assume), and `check-gateway` says whether passes are dated.
+**What has no fix.** If that read takes over a second, an undated pass since the last answered read looks just like one that came over a second late. Neither counts. This is [an assumption](../../docs/concepts/guarantees.md#what-they-assume), and `check-gateway` says whether passes are dated.
 A failure in the last second reads `timed_out`, since failures have no time.
 
 **Cost.** Two more reads and commits for a shopper who walks away. A checkout stays `requires_action` for as long as its reads get no answer; its shop can cancel it.

@@ -20,7 +20,7 @@ At A the payment must end, so at some time T the node sends it again, or fails i
 | Wait longer before a replay | It moves T. For both margins to hold at once, a replay would wait until 30 s after the last copy. One that then meets a stored 500 needs 34 s more, so a gateway that keeps its word would miss the minute |
 | Make a harmless operation, and wait until the search shows it | It catches a search that lags evenly, at a gateway that is idle. It doesn't catch B, and it puts operations on the account that nobody asked for. Not built |
 
-The second operation shows as a break. It is [an assumption](../../docs/guarantees.md#what-they-assume) about the gateway, which `check-gateway` reports as `limited`. A gateway that can do this should be declared with the true lifetime of its keys, and with `promises_bounds` false, which rules the new key out.
+The second operation shows as a break. It is [an assumption](../../docs/concepts/guarantees.md#what-they-assume) about the gateway, which `check-gateway` reports as `limited`. A gateway that can do this should be declared with the true lifetime of its keys, and with `promises_bounds` false, which rules the new key out.
 
 **Cost.** That of the second witness.
 

@@ -12,7 +12,7 @@ Once it is certain that no copy made anything, the refund fails as `declined`, w
 **What has no fix.** A refund that is on its way. Let the chargeback happen just after the refund's request has left. Until then the node has seen what it sees when there is no chargeback, so it must send the request. Afterwards no call takes a refund back: a void ends only a hold.
 Sending the same key with another body makes the gateway reject whichever of the two comes second, but the refund may always come first. A read just before sending only moves the moment. So only the gateway can refuse it, by counting a chargeback against what is left of the capture. If it doesn't, the refund becomes an `over_refunded` break.
 
-So this is [an assumption](../../docs/guarantees.md#what-they-assume) about the gateway. `check-gateway` finds an open dispute in the test account's feed, asks for a refund that would fit but for it, and reports `passed` or `limited`.
+So this is [an assumption](../../docs/concepts/guarantees.md#what-they-assume) about the gateway. `check-gateway` finds an open dispute in the test account's feed, asks for a refund that would fit but for it, and reports `passed` or `limited`.
 A field of the profile was considered, but no node would act on it.
 
 **Cost.** A refund is withdrawn whole, even if a part of it would still fit. The shop can ask for that part under a new id.

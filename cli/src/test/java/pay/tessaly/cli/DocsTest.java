@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class DocsTest {
     @Test
     void theTableOfCommandsHasThemAll() throws IOException {
-        assertThat(Files.readString(Path.of("../docs/commands.md")))
+        assertThat(Files.readString(Path.of("../docs/reference/commands.md")))
                 .contains(Commands.all().stream()
                         .map(command -> "`" + Commands.nameOf(command) + "`")
                         .toList());
@@ -37,7 +37,7 @@ class DocsTest {
             }
         }
         Matcher named = Pattern.compile("`([A-Z][a-z]\\w*)(?:\\.(\\w+))?`")
-                .matcher(Files.readString(Path.of("../docs/one-checkout.md")));
+                .matcher(Files.readString(Path.of("../docs/internals/one-checkout.md")));
         assertThat(named.results()
                         .filter(name -> name.group(2) == null
                                 ? !sources.containsKey(name.group(1) + ".java")

@@ -231,8 +231,9 @@ class OperationsIT {
                 .allSatisfy(name -> assertThat(metrics).contains(name.group()));
         assertThat(Pattern.compile("alert: (\\w+)").matcher(rules).results())
                 .isNotEmpty()
-                .allSatisfy(alert ->
-                        assertThat(root.resolve("docs/runbook.md")).content().contains("## " + alert.group(1) + "\n"));
+                .allSatisfy(alert -> assertThat(root.resolve("docs/operating/runbook.md"))
+                        .content()
+                        .contains("## " + alert.group(1) + "\n"));
         assertThat(new AdminClient(url(0), "wrong").get("/metrics").status()).isEqualTo(401);
     }
 

@@ -40,7 +40,7 @@ class ReleaseIT {
     @Test
     void itHasWhatItsDocumentsName() throws IOException {
         List<Path> named = new ArrayList<>();
-        for (Path page : Stream.concat(list("").stream(), list("docs").stream()).toList()) {
+        for (Path page : documents()) {
             String text = page.toString().endsWith(".md") ? Files.readString(page) : "";
             LINK.matcher(text).results().forEach(link -> named.add(page.resolveSibling(link.group(1))));
             PATH.matcher(text)
@@ -72,6 +72,12 @@ class ReleaseIT {
         assertThat(Tpay.startProgram(unpacked.resolve("examples/shop/run").toString(), folder, environment)
                         .expectExit(1))
                 .contains("a node's URL must be");
+    }
+
+    private static List<Path> documents() throws IOException {
+        try (Stream<Path> manual = Files.walk(unpacked.resolve("docs"))) {
+            return Stream.concat(list("").stream(), manual).toList();
+        }
     }
 
     private static List<Path> list(String name) throws IOException {

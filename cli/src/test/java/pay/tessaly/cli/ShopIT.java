@@ -40,7 +40,7 @@ class ShopIT {
     @Test
     void theShopPrintsWhatItsPageShowsAndLeavesTheBooksRight() throws Exception {
         try (Tpay shop = Tpay.startProgram(Tpay.inCheckout("examples/shop/run"), folder, exports)) {
-            assertThat(Files.readString(Path.of(Tpay.inCheckout("docs/shop.md"))))
+            assertThat(Files.readString(Path.of(Tpay.inCheckout("docs/guides/shop.md"))))
                     .contains("```text\n" + shop.expectExit(0) + "```");
         }
         tpay(0, "reconcile");

@@ -70,11 +70,11 @@ record Outage(ClusterReport report) {
         if (!hasMajority(shard)) {
             return ("no majority, since %s are down. Start them again; nothing is lost if their data folders are intact. "
                             + "If those are gone for good, start nodes of the same names on empty folders and follow "
-                            + "ReplicaHalted in docs/runbook.md, or restore a backup.")
+                            + "ReplicaHalted in docs/operating/runbook.md, or restore a backup.")
                     .formatted(names);
         }
         if (!in("halted", shard).isEmpty()) {
-            return "halted, since too many replicas have lost data. Follow ReplicaHalted in docs/runbook.md.";
+            return "halted, since too many replicas have lost data. Follow ReplicaHalted in docs/operating/runbook.md.";
         }
         if (!down.isEmpty()) {
             return "no leader while %s %s down. If that lasts over a few seconds, start %s again, which loses nothing, or run %s. %s"
@@ -87,7 +87,7 @@ record Outage(ClusterReport report) {
                                     .collect(Collectors.joining(" and ")),
                             RISK);
         }
-        return "no leader, with every replica's node up. If that lasts, follow ShardWithoutLeader in docs/runbook.md.";
+        return "no leader, with every replica's node up. If that lasts, follow ShardWithoutLeader in docs/operating/runbook.md.";
     }
 
     private static boolean isDirectory(JsonNode shard) {

@@ -81,7 +81,7 @@ public final class ProfileInForce implements Supplier<GatewayProfile> {
         } else if (!view.newest().settings().containsKey(SETTING)) {
             LOG.warn(
                     "no node was given --gateway-profile, so nobody has confirmed the times that are assumed of the adapter: {}."
-                            + " If it breaks two of its bounds at once, money can move twice; see docs/adapters.md",
+                            + " If it breaks two of its bounds at once, money can move twice; see docs/guides/adapters.md",
                     GatewayProfile.STANDARD.toJson());
         }
     }
