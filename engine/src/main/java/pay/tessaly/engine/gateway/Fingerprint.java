@@ -2,14 +2,15 @@ package pay.tessaly.engine.gateway;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Locale;
+import pay.tessaly.base.ByteHash;
+import pay.tessaly.base.Text;
 import pay.tessaly.engine.gateway.GatewayOperation.Field;
-import pay.tessaly.engine.json.JsonFields;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
  * Stands for an operation's type, reference, amount, currency and parent, so that a call need keep nothing else while it
- * waits for its answer. Two that differ in any of these collide once in 2^64.
+ * waits for its answer. Two that differ in any of these collide about once in 2^64.
  */
 enum Fingerprint {
     /** Nodes exchange this one, so it can never change. */
@@ -36,11 +37,13 @@ enum Fingerprint {
     }
 
     private long mix(long hash, GatewayOperation made, Field field) {
-        return this == SHARED ? mix(hash, made.text(field)) : made.fields().mix(hash, field.ordinal());
+        return this == SHARED
+                ? mix(hash, made.text(field))
+                : ByteHash.of(made.fields().slice(field.ordinal()), hash);
     }
 
     private long mix(long hash, String text) {
-        return this == SHARED ? mixCharacters(hash, text.toCharArray()) : JsonFields.mix(hash, text);
+        return this == SHARED ? mixCharacters(hash, text.toCharArray()) : ByteHash.of(Text.of(text), hash);
     }
 
     private static long mixCharacters(long hash, char[] text) {

@@ -3,10 +3,10 @@ package pay.tessaly.engine.json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Text;
 
 /**
  * Those fields of an object that its reader knows, each by its place among the {@link Names}. A plain string stays where it
@@ -117,23 +117,10 @@ public final class JsonFields {
         return same;
     }
 
-    /** The same as {@link #mix(long, String)} of its text. */
-    public long mix(long hash, int place) {
+    /** Its {@link #text}, without a copy if it is plain. */
+    public Text slice(int place) {
         JsonValue other = others[place];
-        return other != null ? mix(hash, other.text()) : mix(hash, text, bounds[2 * place], bounds[2 * place + 1]);
-    }
-
-    /** Adds a text to a hash, eight bytes at a step. */
-    public static long mix(long hash, String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        return mix(hash, bytes, 0, bytes.length);
-    }
-
-    private static long mix(long hash, byte[] bytes, int from, int to) {
-        long mixed = hash;
-        for (int at = from; at < to; at += Long.BYTES) {
-            mixed = HashCommon.murmurHash3(mixed ^ PlainBytes.wordUpTo(bytes, at, to));
-        }
-        return HashCommon.mix(mixed + (to - from));
+        int from = bounds[2 * place];
+        return other != null ? Text.of(other.text()) : new Text(text, from, bounds[2 * place + 1] - from);
     }
 }

@@ -106,7 +106,7 @@ class JsonFuzzTest {
             assertThat(fields.text(place)).isEqualTo(expected.text());
             assertThat(fields.textIs(place, "12")).isEqualTo(expected.text().equals("12"));
             assertThat(fields.value(place).whole(-1)).isEqualTo(expected.whole(-1));
-            assertThat(fields.mix(1, place)).isEqualTo(JsonFields.mix(1, expected.text()));
+            assertThat(fields.slice(place)).isEqualTo(Text.of(expected.text()));
         }
     }
 
