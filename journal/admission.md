@@ -4,7 +4,7 @@
 foresee went wrong: captures and payout runs weren't admitted at all, and "slow" meant 100 ms however far apart the nodes were.
 
 **Decision.** One question everywhere: how long would this work wait? There are two queues, the wait to be saved and the wait for the
-gateway, and hard caps behind them. [docs/operating/overload.md](../docs/operating/overload.md) has the rules. This file is about the first queue, and
+gateway, and hard caps behind them. [The manual](../docs/operating/overload.md) says what a user sees. This file is about the first queue, and
 [gateway capacity](gateway-capacity.md) about the second. The sections from "The nodes' own overload" on are the runs that
 the present design still has to satisfy, and describe the `Door` of 0.2.2 (087a66e).
 

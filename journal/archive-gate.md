@@ -22,7 +22,7 @@ The prototype also let reads of balances through. They wait here, since a restor
 
 ## What it costs
 
-[The archive's page](../docs/operating/archive.md#what-it-costs) has the figures for a folder. On 8 cores that the nodes shared with the load generator and the gateway, both sides of the comparison missed 100 ms at 5,000 a second: 106 ms without the archive, and 176 with it.
+[The trailing archive's entry](trailing-archive.md#both-kinds-measured) has the figures for a folder. On 8 cores that the nodes shared with the load generator and the gateway, both sides of the comparison missed 100 ms at 5,000 a second: 106 ms without the archive, and 176 with it.
 The added time grows with the load on the reactors, likely because an entry crosses threads five times on its way to the store and back. That wasn't profiled, and nothing has run at 25,000 a second.
 
 ## A store that is down
@@ -57,3 +57,14 @@ But none starts until the fourth before it is stored, so a gap can only be among
 A node's shards share eight uploads, or turning the archive on would fill the threads that the look for the seal needs.
 
 If the store still takes longer for a segment than the shard takes to fill one, the archive never comes on, and one that is on writes no further base.
+
+## What the store holds
+
+| Under the cluster's id | Holds | Is kept |
+| --- | --- | --- |
+| `history/SHARD/` | The shard's history, in segments of 4 MiB | For good |
+| `epochs/N/base/SHARD/` | Its state, from the start of each leader's term and about every five minutes | Until 10 to 20 minutes after the next |
+| `epochs/N/log/` | What one node's leaders have committed, at most every 5 ms to a folder, and every 50 ms to a bucket | While a base needs it |
+| `epochs/N/placement/` | The members, shards and settings | Like a base |
+| `epochs/N/cut/` | The cuts of a trailing archive | Like a base |
+| `opened`, `sealed` | Marks of the cluster's start and end | For good |

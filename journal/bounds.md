@@ -30,3 +30,18 @@ So it compares each field's least late size with its greatest early size. That f
 | A follower's log hangs | The buffers kept for packets, each as large as the largest it had held: from 1.9 to 5.1 MB | Large ones aren't kept |
 
 **What it can't see.** It misses a field that grows by under about 10 KB a minute, and state that only a timer refers to. It leaves out a gateway that refuses only captures: admission then lets about 20 orders a minute through, which are real open work and are far from their cap of 100,000 when the run ends.
+
+## Hard caps
+
+| What | Cap |
+| --- | --- |
+| Open calls from a node to each gateway | 250,000 for checkouts, half of that for payouts, and three quarters for other work |
+| Open checkouts in a shard's memory | 100,000. Holds can still be captured and canceled |
+| Expired checkouts in a shard's memory | 10,000 holds that wait for their turn to be voided, and 50,000 checkouts whose void or last read the gateway hasn't ended. Later holds of that shard then wait. Challenges go on up to 80,000 in all |
+| Outbox entries on a shard | 20,000 |
+| Requests that one event loop has sent to leaders | 50,000 |
+| Writes and reads that wait at a leader | 64 batches, and 50,000 |
+| One command or query between nodes; one answer | 8 MiB; 24 MiB. No request of the API comes near them |
+| A shard's history that waits for the disk | About 32 MiB. Beyond it the node saves nothing more until the disk has caught up |
+| The wait for an archive's store | 2 s. Beyond it every write is refused, repeats too |
+| Free disk | 512 MiB, on the shard's leader and on a majority of its replicas, and for a checkout or refund of each ledger shard's. One that is out counts as having none. Holds can still be captured and canceled |

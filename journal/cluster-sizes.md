@@ -4,7 +4,7 @@ These are [drills](README.md#reading-older-entries) from before 0.3.
 
 ## Simulation: 10, 100 and 1,000 nodes
 
-This was at `23d7b5e`, with one seed each; [Scaling](../docs/operating/scaling.md#measured) has the present figures. Nothing failed. Whole placements, heartbeats and
+This was at `23d7b5e`, with one seed each; [costs that grow](growth.md#up-to-1000-nodes-simulation) has later figures. Nothing failed. Whole placements, heartbeats and
 the founder's answers had been bounded beforehand, from arithmetic: see [Placement](placement.md).
 
 - The directory's leader is the one node whose cost grows: 268, 614 and 3,101 packets a second.

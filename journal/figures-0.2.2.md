@@ -1,6 +1,6 @@
 # The figures of 0.2.2
 
-[Performance](../docs/reference/performance.md) and [Scaling](../docs/operating/scaling.md#measured) have the present ones.
+[Performance](../docs/reference/performance.md) has the present ones.
 
 Figures are of version 0.2.2 unless they name a commit. All have three nodes on one machine, three replicas, fsync on, default settings, one gateway
 request for each operation, and an audit of every checkout, which was clean in every run. The machines are virtual, with 32 vCPUs of an

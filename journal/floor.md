@@ -4,7 +4,7 @@
 disk. The floor is a small program that makes only a checkout's network calls and synced writes. It isn't part of this
 repository. The gap to it is what the design and the code cost.
 
-**Method.** [Performance](../docs/reference/performance.md#separate-machines) has the method and the final series. This page has the runs on the way there,
+**Method.** [The figures of 0.3.0](figures-0.3.0.md#separate-machines) have the method and the final series. This page has the runs on the way there,
 one each, on virtual machines of four cores. CPU counts all replicas, and leaves out the tunnel that carries these machines' packets.
 
 | Servers | Offered a second | Program | Accepted | Added p50 / p99, ms | CPU for each offered, us |

@@ -20,3 +20,6 @@ needed versions to tell a change from a late repeat.
 
 **Evidence.** The suites `carts`, `carts-splits`, `carts-upgrade`, `carts-restore` and `take-over-carts` hold the journal against `LegModel`,
 which shares no code with the rules. `carts-restore` found that a reversal was reopened for the gross amount, which halted a replica.
+
+**A refund with no card part, after a restore.** On a leg that the card helped to pay, a refund has no card part only by rounding, or once refunds or a chargeback have taken all of the card's. Until the resume it is booked if it can have had none at any time since the backup, even if an earlier refund has failed or the dispute has been won by now. A full refund then takes what remained at the latest such time. If one of its parts reached the gateway, that part says which others had no card part, and only those are booked this way.
+A refund whose outcome depends on a chargeback that isn't booked yet gets 503 until `recover` has run.

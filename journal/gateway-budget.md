@@ -4,7 +4,7 @@
 and nine bugs of late or refused payments stayed open. Of 300 seeds, `waiting-crowd` failed 24, `payout-run` 9, `pending-payouts` 7 and `capture-burst` 5. The missing fact was what the other nodes send.
 
 **Decision.** One owner sums all nodes' counts, runs the only controller, and tells all the same lease: the rates and the totals. Each node works its share out from its own part of those totals, so
-a lease has the same size for 3 nodes and for 1,000. Shares follow demand, which makes the nodes' queues act as one. [The manual](../docs/operating/gateway-budget.md) has the behaviour, and 7d947643 the old code.
+a lease has the same size for 3 nodes and for 1,000. Shares follow demand, which makes the nodes' queues act as one. [The manual](../docs/operating/overload.md) has the behaviour, and 7d947643 the old code.
 
 | Choice | Instead of | Because |
 | --- | --- | --- |
@@ -68,3 +68,22 @@ The model is `RatekeeperTest`. "Held back" counts the starts of 300 in which str
 - **The rule of admission has four paces:** the leased rate, a slow lane's, the node's own lately, and its best before an outage. A gateway that is silent, or has refused nothing, shows no rate.
 - **More nodes than calls a second.** Each idle node may send one request at once. So 1,000 nodes [overrun a gateway of 100 a second](bugs/many-nodes-overrun-small-gateway.md), and that test is expected to fail.
 - **Under a declared rate every call takes the node's lock and queue.** That wasn't timed.
+
+## What is admitted
+
+Work is admitted if its calls, behind those that are owed already, can leave within a quarter of its `timeout_s`, and within 15 s. Otherwise it gets 429.
+When the budget is short, the less urgent work is refused first:
+
+| Work | Is refused or paused when the queue is | But still gets |
+| --- | --- | --- |
+| A payout run | 0.5 s long | |
+| The expiry of holds | 0.5 s | 10% of the rate |
+| The capture of a hold | 1 s, not counting voids, refunds and payouts | 25% |
+| A cancel, a refund or a payout | 2 s | 10% each |
+| A checkout | 2 s, counting only checkouts that are still to be authorized, and reads that someone waits for | |
+| An order that allows 3-D Secure | The same, or 30 s if all waiting shoppers passed at once, or half its `timeout_s` | 5%, however many wait |
+
+Captures leave first, then authorizations, then voids, refunds and payouts. None is overtaken for more than 5 s. Polls of pending operations get from 5% to a quarter of the rate, and those of payouts up to another quarter.
+
+Where no rate is known, the same rule uses the pace that the gateway has shown. So all work but checkouts starts slowly, from 30 calls a second on each node, and a slow refund or payout service
+gets only as much as it has lately been settling. While calls go unanswered, the backlog is kept to 12 s of the best recent pace.

@@ -2,7 +2,7 @@
 
 **Problem.** On 992 nodes, with 1,984 checkout shards and 48 ledger shards, four idle nodes used over 80% of their core,
 and `reconcile` timed out at 213 shards. The simulation had shown the first, as 3,137 packets a second to the busiest
-node, but nothing failed on it. The suites `growth` and `nodes-N` now do. [Scaling](../docs/operating/scaling.md) has today's counts.
+node, but nothing failed on it. The suites `growth` and `nodes-N` now do. [The last section](#up-to-1000-nodes-simulation) has the counts.
 
 ## The settlement feed
 
@@ -64,3 +64,37 @@ much, so the handler was dropped. The rest of the profile is flat.
 rows. A larger heap only moves that limit, and a merge needs both sides sorted. Rows and postings now go to temporary
 files by a hash of the operation, and each is compared alone; only what differs stays in memory. 1.2 million rows took 58 s
 on a crowded machine.
+
+## Packets in 0.5
+
+`scripts/simulate.sh packets-24 --seeds 1`, and likewise `packets-201` and `packets-1000`, play a sale on one-core nodes that are 0.1 ms apart.
+Clients call any node. CPU is free there, so the time is mostly what waiting to fill packets adds.
+
+| Nodes | Checkouts a second | Packets between nodes for a checkout | Packets a second at the busiest node | Added p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 24 | 3,000 | 19 | 8,600 | 24 / 33 ms |
+| 201 | 25,000 | 20 | 21,300 | 23 / 31 ms |
+| 1,000 | 25,000 | 48 | 17,300 | 10 / 16 ms |
+
+## Up to 1,000 nodes (simulation)
+
+`scripts/simulate.sh nodes-1000 --seeds 1` has one-core nodes in ten zones. CPU time is free there, so
+it shows message counts and timeouts, not capacity.
+
+| Nodes | 10 | 100 | 1,000 |
+| --- | --- | --- | --- |
+| Shards | 41 | 249 | 2,049 |
+| Every node serves after | 3.6 s | 3.2 s | 5.1 s |
+| Idle: packets a node a second | 245 | 166 | 142 |
+| Idle: peers a node | 9 | 21 | 22 |
+| Idle: packets a second to the busiest node | 305 | 356 | 653 |
+| Idle: bytes a second at the busiest node, in and out | 18,458 | 39,656 | 84,576 |
+| Bytes a node a second, idle / while a node joins | 7,240 / 7,202 | 4,927 / 5,271 | 4,101 / 4,354 |
+| `cluster status` | 6 ms | 57 ms | 57 ms |
+| A page of 1,000 events | 38 ms | 70 ms | 238 ms |
+| The slowest of the journal, breaks and late facts | 23 ms | 28 ms | 27 ms |
+| `reconcile` / `verify` | 3.1 s / 0.3 s | 3.2 s / 0.3 s | 3.3 s / 0.3 s |
+| A zone loses power: slowest write | under 2 s | under 2 s | under 5 s |
+
+These are of seed 1, with up to 48 ledger shards, under a light load, so they don't show that 1,000 nodes carry a sale. A seed of that size takes minutes and several GB.
+[The journal](growth.md#still-growing) lists the costs that still grow with the cluster.

@@ -45,7 +45,7 @@ second ledger would have been shorter, and would have held the lane for the whol
 
 ## What it costs, and what was checked
 
-[docs/concepts/ledger.md](../docs/concepts/ledger.md) has the times. Verification doubled a typical second's submit p99 on a machine with
+[The figures of 0.2.2](figures-0.2.2.md#statements-and-verification) have the times. Verification doubled a typical second's submit p99 on a machine with
 no idle cores. All shards verify at once and pause a fixed millisecond between steps; pausing longer when commits are
 slow is the next thing to try. Taking a snapshot holds a replica's lane as long as a checkpoint does.
 

@@ -48,3 +48,40 @@ The first figures, for `sale.json` on three one-core nodes, in turn and with cle
 | --- | --- | --- |
 | 0.4.0 | 13,167; 13,833; 9,833 | 1; 1; 293 |
 | f7683458 | 15,500; 15,500; 15,500 | 2; 14; 125 |
+
+## How limits are measured
+
+- Arrivals are open loop, and latency counts from the scheduled time. A failed read is infinitely slow.
+- Ids sort at random, since ids that count up are cheaper to look up.
+- 1% of checkouts, or 200 a second if that is more, are followed with `?wait=`. Their overhead is the time from submit
+  to seen final, less the time in which the gateway was working for them. Manual ones, those that met a gateway fault, and those
+  open when a node fault began are left out.
+- A payout or refund whose submit ended in doubt is looked for until the last arrival.
+- A checkout's, payout's or refund's completion time is the latest of its `finished_at`, its last entry, its last movement of money and the
+  last read that found it open. For a checkout that leaves out the ledger's commit and its answer, about 1.5 round trips between nodes. If followers see a median of over a second more, the run is partial.
+- Clocks of nodes and gateways are trusted to 20 ms on loopback, and to 250 ms otherwise. If the load's own machine steps its clock by over a second, the run has no verdict.
+- `completed_per_s` and the report's other headline figures cover the first window with `min_completed_x`.
+
+## What limits leave out
+
+A refusal counts as a fast submit, time in which any of a checkout's calls is at the gateway isn't overhead, and a window can
+skip a fault. So the report also has a table, `periods` in the JSON, which decides no verdict. It has a row for the headline
+window, and rows around each fault (the 10 s before it, and to 20 s after it) and around a slow node.
+
+| Column | Meaning |
+| --- | --- |
+| `accepted`, `refused` | The shares of checkouts that were saved in the end, and that got a 429 or 503 at least once |
+| `saved` | Time until a checkout that was never refused was shown as saved. A client pauses 1 to 3 s before it tries again |
+| `to new` | The added time at p99 of the checkouts that were submitted in the period, whenever they ended |
+| `slowest write`, `in doubt` | The longest single attempt at any write, and how many attempts got no definite answer |
+| `added` | Overhead of the followed checkouts that ended in the period, those open at a node fault included |
+| `completed` | The whole time of every automatic checkout that was completed in the period |
+
+`bench` adds the nodes' histograms of steps for the headline window, and these for each completed checkout:
+
+| JSON field | Meaning |
+| --- | --- |
+| `segments_per_checkout` | TCP segments of the whole machine. On a shared one, run `bench` in a network namespace of its own |
+| `commits_per_checkout` | Log entries, which checkouts share |
+| `sequential_commits` | An estimate: the median overhead, over the mean time of a commit with its wait. Hops between nodes count too |
+| `round_trips` | The median overhead, over `--rtt` |

@@ -2,7 +2,7 @@
 
 Each concerns every ledger shard, must survive a crash half way without doing anything twice, and has no two-phase commit
 to lean on. A run must pay 600,000 sellers in under a minute and yield to checkouts. The alternatives below were reasoned
-through, not built; the figures are in [docs/guides/payouts.md](../docs/guides/payouts.md), from a shared, busy machine.
+through, not built; the figures here are from a shared, busy machine, and [those of 0.2.2](figures-0.2.2.md#payout-runs) came later.
 
 ## One home shard, with an outbox
 

@@ -93,3 +93,21 @@ drill and the real restore of one backup would share it.
 
 The `promotion` suite loses one payment of each kind above, and checks the gateway's record at every stage. The `restore`
 suite sends failed payouts again too. `scripts/plant-bugs.sh` takes each rule out in turn.
+
+## What becomes of a checkout
+
+One that was open in the backup, or is sent again, gets its outcome from its whole record at the gateway: the authorization, void, captures, refunds and rows of the feed.
+That is read once the lost cluster's last request must show, 65 s after the promotion, or later with a slower profile. Until then the checkout doesn't time out, and its rows are breaks.
+`recover` and its resume wait for it. If the search never shows an operation that has a row, resolve that row's break.
+
+| The record has | The checkout is |
+| --- | --- |
+| A void or refund that undid it | `compensated`, with the reason in that call's metadata. Release 0.1.0 wrote none, so those that it undid read `canceled` |
+| A capture for every leg | `completed`, or with `timeout_s` counted anew if one is still pending. One that has failed or been charged back since is booked as a late fact |
+| Captures of single legs | Sold for those, with their own amount, fee and tax. A leg whose capture was asked for and never made is `declined` |
+| Only a hold or a challenge, which is all that was asked for | Still waiting. A hold that is sent again counts its seven days anew |
+| Less than was asked for, or nothing | Undone, as `timed_out` unless the gateway declined it. Its void and refunds leave after the resume |
+
+A hold in the backup is looked up only when a call, its deadline or a row of the feed concerns it, also after `--finish`. So the first call on it gets 503.
+
+Stored 500s set two more limits. If the backup is older than the gateway's keys, each delays its payment by about 35 s. And a refund that is sent again after the resume fails if the lost cluster had spent more than eight keys on it.

@@ -30,3 +30,9 @@ The plain rule, "no node of the zone is alive", fails as the zone returns: its f
 `zone-returns-with-its-first-node` shows it on the first seed. A zone of one node is left out, since nothing then tells a zone's outage from a lost disk. A new child of a split has nothing to copy, and moves at once.
 
 Not done: two replicas in the leading zone for every shard. A majority of five needs another region in any case, so it wouldn't shorten a commit.
+
+## Measured
+
+`scripts/drill.sh region 1000` runs six one-core nodes in three zones on one machine, under an audited sale of 1,000 checkouts a second, and kills the leading zone for 90 s.
+In one run the slowest write took 718 ms, no checkout was refused, the leaders were in the second zone after 17 s, and no replica was rebuilt.
+That drill has no distance between zones. `scripts/simulate.sh regions` has round trips of 10 to 70 ms, and there the slowest write in 24 seeds took under 2 s.

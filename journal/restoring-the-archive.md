@@ -47,7 +47,20 @@ Two wiped disks beside a current one could go on whenever that one reaches the a
 
 ## Measured
 
-[The manual](../docs/operating/archive.md#how-long-it-takes) has the times. In those two runs the audit found 12 and 117 orders that had reached the gateway and no node, and nothing else. All 117 had only an authorization, and no client had been shown them.
+[The table below](#how-long-it-takes) has the times. In those two runs the audit found 12 and 117 orders that had reached the gateway and no node, and nothing else. All 117 had only an authorization, and no client had been shown them.
 The audit didn't yet count such holds apart in the first run. They are the price of not gating the first authorization.
 
 The suites `take-over`, `take-over-finance` and `take-over-books` replace the cluster once or twice in a run. `scripts/planted/take-over.sh` has the planted bugs.
+
+### How long it takes
+
+Each row is one run of `scripts/drill.sh take-over RATE`, which kills and wipes three nodes during the sale. They had two cores each, the command had eight, and the archive was a folder on the same disk of a busy machine.
+
+| Checkouts, about | History | First replay | Seal, rest of the replay, folders | Nodes start | From the kill to the promotion |
+| --- | --- | --- | --- | --- | --- |
+| 70,000 (`RAMP_S=15 WARM_S=30`, rate 3000) | 32 MB | 4 s | 16 s | 8 s | 30 s |
+| 1 million (`RAMP_S=20 WARM_S=150`, rate 7000) | 532 MB | 34 s | 22 s | 14 s | 75 s |
+
+Add the promotion's reading of the feeds, which these runs lack. It took 13 s in one run at rate 3000 with a bucket, of 42 s in all.
+
+The replay is of the log since the last bases, so of about five minutes at most. It holds every shard's open work and balances at once, and may take 60% of the machine's memory for that. Fetching the history, copying it and indexing it grow with its length; a warm standby saves the fetching.

@@ -28,7 +28,7 @@ restart was accepted with the rest, [up to 0.3.0](bugs/accepted-loss-covers-late
 - Nothing can check `--gateway-key-ttl` against the gateway itself, or notice another gateway at the founder's own address.
 - The safe window counts a key's life from when its operation was made, but the gateway counts from the key's first
   use. With keys of about a minute or less, a gateway that takes over a second between the two uses up the slack.
-- The limits of a restore in `docs/operating/installing.md` rest on the operator: pending payouts must
+- The limits of a restore in `docs/operating/backup.md` rest on the operator: pending payouts must
   end before `recover`, and the old nodes must stay off.
 - `DataFolderTest` rebuilds the indexes, so it doesn't cover RocksDB's files or a backup's manifest.
 

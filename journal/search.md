@@ -21,7 +21,7 @@ rebuilds and repair carry the runs as they do any record. The history of 0.2, an
 The stretch that is still filling is searched in memory, so the index hardly lags. That let the list of a checkout's refunds use it too,
 for refunds of 0.2 as well, which a chain of records could not have covered.
 
-[Performance](../docs/reference/performance.md#search) has the figures. Runs are never merged, since an append-only history would pay the
+[The figures of 0.3.0](figures-0.3.0.md#search) have its times. Runs are never merged, since an append-only history would pay the
 space again. So a search is linear in a shard's size, and with nothing cached it misses the 50 ms. An answer first read up to 256
 runs; the cold figures showed how long that can hold a reactor, and it now reads 64.
 

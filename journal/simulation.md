@@ -14,8 +14,7 @@ The checks see only HTTP answers and the gateway's record. The one thing added t
 - **Steady clocks start anywhere**, also below zero.
 - **Logged exceptions fail the run.** MicroRaft logs and swallows what its tasks throw. Bug 4 shows only that way.
 
-A `faults` seed is about 25 simulated seconds and 40 requests for payments. [The guarantees](../docs/concepts/guarantees.md) give its cost and
-the longest run. The profile is flat: no method of ours has over 1%.
+A `faults` seed is about 25 simulated seconds and 40 requests for payments. The profile is flat: no method of ours has over 1%.
 All figures here are from a shared machine with a load average of 40 to 200 on 32 cores.
 
 ## Bugs

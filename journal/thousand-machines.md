@@ -7,7 +7,7 @@ ledger shards stayed without a leader. [Relays](packets.md), [bounded costs](gro
 **Method.** 63900ae on 970 one-core machines in ten zones, with three replicas, so 1,940 checkout shards and 48 ledger shards. Fifteen
 machines of four cores ran gateways, and fifteen the load, each with its own fifteenth of the nodes. The sale rose to 25,000 a second
 in 30 s. One zone of 97 nodes lost power at 157 s. The rate was 2,000 from 197 to 420 s, and 25,000 again to 460 s.
-A rehearsal on 201 machines came first. [Scaling](../docs/operating/scaling.md#1000-machines) has the results.
+A rehearsal on 201 machines came first. [The figures of 0.3.0](figures-0.3.0.md#1000-machines) have the results.
 
 ## What failed: the first 100 seconds
 

@@ -15,7 +15,7 @@ About fifty places on a checkout shard read the history synchronously, most of t
 
 A record's value is fetched only when it is asked for. So checks that a key exists, or is of some kind, or is the latest, needed no change, and even a new id whose hash collides reads nothing from the store.
 
-The price is the saving. The aim was a fifth of the disk with 90% evicted. [The runs](../docs/operating/planning-storage.md#what-it-saves-and-costs) gave 2.9 and 2.5 times less with 82% and 79% evicted, which works out at about 3.5 and 3 times at 90%.
+The price is the saving. The aim was a fifth of the disk with 90% evicted. [The runs](#what-it-saves-and-costs) gave 2.9 and 2.5 times less with 82% and 79% evicted, which works out at about 3.5 and 3 times at 90%.
 Outlines took 13 to 14% of the evicted history, and the index 7 to 12%. An outline holds the search index, the refunds and random ids; how it divides among them wasn't measured.
 
 Ledger shards evict nothing. A statement walks a seller's entries backwards, one read each, `verify` reads each replica's own copy, and accounts live in that history. Each would need a design of its own.
@@ -53,3 +53,21 @@ Each replica reads a segment back before it evicts it. That fetches the history 
 - Reconciliation's findings commit together, so over about 500 that each need an evicted checkout of their own page would never fit the cache at once. That takes as many saved declines on old checkouts. It is reasoned, not seen.
 - What stays in an outline is decided once. Holds that were open then stay for good.
 - Nothing checks the store's old segments afterwards, but a drill into a new folder.
+
+## What it saves and costs
+
+```sh
+RAMP_S=15 WARM_S=55 CORES=2 BUCKET=URL scripts/drill.sh tiering 8000
+```
+
+The drill plays a sale with a waiting archive, and then evicts. These are single runs, in which three nodes, the gateway and the load generator shared 8 cores. The bucket was SeaweedFS on loopback, so a distant one adds two round trips to each fetch.
+
+| | All local | Evicted |
+| --- | --- | --- |
+| A node's checkout shards after `sale.json`, with 82% evicted | 113 MB | 39 MB |
+| The same on a rebuilt node, after the refunds below | 116 MB | 43 MB |
+| After `sale-real.json` (`WORKLOAD`, `WARM_S=50`, rate 4000), with 79% evicted | 101 MB | 40 MB |
+| Reading an old checkout, 30 a second, p50 / p99 | 2 / 8 ms | 9 / 56 ms |
+| Saving its refund, 400 a second, p50 / p99. Most found their checkout fetched with a neighbour | 33 / 61 ms | 35 / 79 ms |
+
+Outlines and indexes took about a fifth of what the evicted history had taken, so they are what a long history comes down to.

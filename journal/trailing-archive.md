@@ -40,4 +40,29 @@ So every promotion now depends on the gateways' feeds, unless the operator decid
 The suite `trailing` drills many moments of a store, and then takes an earlier one over with the same work folder. In 2 of 24 seeds some shards went on from their saved replay, which was beyond the store's end, and the restore refused the mixture.
 An operator can meet that with a copy of a store that lags. A saved replay beyond the log's end is now dropped. One that has only passed a hole among the log's last objects isn't noticed, unless the shards then disagree.
 
-[The manual](../docs/operating/archive.md#what-it-costs) has the measurements, and `scripts/planted/trailing.sh` the planted bugs.
+`scripts/planted/trailing.sh` has the planted bugs.
+
+## Both kinds, measured
+
+```sh
+./tpay bench workloads/sale.json --base 1000 --archive    # or --bucket URL, and either with --trailing
+```
+
+Each figure is of one such run. Three nodes, the gateway and the load generator shared 8 cores of a busy machine, and the folder was on the nodes' own disk, whose syncs took 0.2 ms.
+A network volume adds its own time for a synced write, about twice to each checkout. The bucket was SeaweedFS on loopback, on other cores, so a distant one adds two round trips. The rows at 3,000 are of an earlier build.
+
+| Checkouts a second | Archive | Saved, p50 / p99 ms | Added, p50 / p99 ms | Nodes' CPU for a checkout, ms |
+| --- | --- | --- | --- | --- |
+| 1,000 | None | 1 / 7; 1 / 6 | 4 / 16; 3 / 12 | 4.5; 4.3 |
+| 1,000 | A folder | 6 / 15 | 13 / 33 | 4.7 |
+| 1,000 | A folder, trailing | 1 / 7 | 4 / 15 | 4.6 |
+| 1,000 | A bucket | 34 / 60 | 83 / 125 | 3.9 |
+| 1,000 | A bucket, trailing | 1 / 7; 1 / 6 | 4 / 15; 3 / 13 | 4.8; 4.7 |
+| 3,000 | None | 7 / 30 | 23 / 60 | 1.8 |
+| 3,000 | A folder | 18 / 51 | 49 / 106 | 1.8 |
+
+So waiting for a bucket misses the goal of 100 ms added, even on loopback, since a node writes to one only every 50 ms.
+
+`scripts/drill.sh trailing 6000` kills all nodes during the sale. In one run with that bucket and two cores a node, the last cut was 0.4 s old.
+
+A busy node writes up to 200 small files a second, or about 20 objects to a bucket. A new leader uploads a base before it answers: with `sale-node-down.json` at 1,000 a second, the slowest write around a killed node took 0.85 s, and 0.75 s without an archive.

@@ -32,7 +32,7 @@ all under the load, which had 24 URLs. Each row is one run, and every audit was 
 | 217,000 | Yes | 5.2 s | 15.8 s | 97 µs | 147 µs |
 
 So the time is about in proportion to the checkouts. After a shrink the nodes use two or three times the CPU, probably since they keep eight times the shards. The two runs had over 5 million checkouts each: 80,000 a second for 40 s, and 10,000 while they grew and shrank.
-At 97 µs that is eight minutes, and they were given four. They had three times the cores for their nodes, but [audits at such rates](../../docs/operating/scaling.md#more-machines) were cut off without a shrink too.
+At 97 µs that is eight minutes, and they were given four. They had three times the cores for their nodes, but [audits at such rates](../figures-0.3.0.md#more-machines) were cut off without a shrink too.
 
 **Waits without an end.** We had thought that there were none. A second reading found these, and each test failed before its fix. Nothing shows that the two runs met any of them, and a shrink causes none.
 

@@ -8,7 +8,7 @@ Yet `4111111111111111` passed as a checkout's id and as `shopper`, and was kept 
 **Cause.** The check took any length and range that some scheme has ever issued, and one number in ten has a valid check digit. Eight earlier fixes had each added a form to find or to pass over.
 Ids weren't checked, since that rule would have refused too many.
 
-**Fix.** The promise is smaller, and [stated](../../docs/guides/refunds.md#card-numbers). A number that stands alone counts only at 15 or 16 digits in a large scheme's range. Rarer cards count only with further evidence:
+**Fix.** The promise is smaller, and [stated](#the-rule). A number that stands alone counts only at 15 or 16 digits in a large scheme's range. Rarer cards count only with further evidence:
 a card's groups, a word such as `card` before them, or the field `payment_method`. A number that ends a word or a fraction is an id. That is narrow enough for the ids of checkouts, refunds and payouts, and for `shopper`.
 A request that was saved is still repeated, by `RulesForNew`.
 
@@ -25,3 +25,12 @@ These are found only after a word such as `card`, or as `payment_method`: a numb
 None of those can be a barcode, so they are refused again.
 
 **Test.** `CardNumbersTest`, `TextRulesTest` and `RepeatedRequestTest`.
+
+## The rule
+
+| A number with a valid check digit | Is refused |
+| --- | --- |
+| 15 or 16 digits that begin as a large scheme's do: Visa, Mastercard, American Express, Discover, JCB, UnionPay or Mir | Unless it ends a word or a fraction, as in `order-4000…` |
+| 14 to 19 digits of any scheme | Only in a card's groups, such as `3056 930902 5904`; right after a word such as `card` or `Visa`; or as `payment_method` |
+| A large scheme's number in other groups than a card's, or run together with its expiry | Only right after such a word, or as `payment_method` |
+| Any other, such as a barcode, a parcel's number, an IBAN or an id of 19 digits | Never |

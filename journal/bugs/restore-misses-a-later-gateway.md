@@ -12,7 +12,7 @@ When its client sent it again without that name, it was captured a second time a
 1. The backup of a cluster that has asked to add a gateway always asks.
 2. The first gateway gets 409 `backup_needed` until the latest backup is such a one. So the latest backup never overlooks a gateway.
 3. An older backup asks once a resent request names an unknown gateway. Money reaches an added gateway only through a request that names it, so a complete resending always brings the name.
-   An older backup that is resumed before anything is resent is a case of [resuming too early](../../docs/operating/backup.md#resuming-too-early). So is a trailing archive that ends just before the first gateway was added.
+   An older backup that is resumed before anything is resent is a case of [resuming too early](../../docs/operating/backup.md#why-step-5-matters). So is a trailing archive that ends just before the first gateway was added.
 
 | Also considered | Why not |
 | --- | --- |

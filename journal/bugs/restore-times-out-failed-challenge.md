@@ -8,7 +8,7 @@
 
 **Fix.** A declined challenge with no void is booked as that decline. One with a void gets no code.
 
-The same comparison showed what no trace can bring back, which [the manual](../../docs/operating/backup.md#limits) lists: `per_leg` of an order with no capture, the reason of one that was rejected or never voided, and a failure that had overtaken its success.
+The same comparison showed what no trace can bring back, namely: `per_leg` of an order with no capture, the reason of one that was rejected or never voided, and a failure that had overtaken its success.
 A refund's fee or tax can differ by a unit, since its share depends on the order in which the leg's refunds are booked.
 
 **Test.** The suites `restored-challenges` and `lost-history`.
