@@ -72,10 +72,14 @@ public final class ShardStates {
         return new ShardState(parts, new EnclosingHistory(history), Ownership.WHOLE, effects);
     }
 
-    /** Null for a ledger shard, and while an earlier release's bookings are being mended, which reads everything. */
+    /**
+     * Null for a ledger shard; for a child that is filling, which doesn't know its parent's open refunds; and while an earlier
+     * release's bookings are being mended, which reads everything.
+     */
     public static ShardHistory.@Nullable Evictable evictable(ShardState state) {
         Reconciliation reconciliation = state.part(ReconciliationPart.class).state();
         return reconciliation.books() instanceof CheckoutBooks books
+                        && !state.ownership().isFilling()
                         && !reconciliation.needsMending()
                         && state.level().atLeast(FeatureLevel.V0_5)
                 ? OldRecords.of(books.shard())

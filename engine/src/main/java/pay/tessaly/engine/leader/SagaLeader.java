@@ -78,7 +78,8 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 sagas.spoiledKeys(),
                 sagas::find,
                 command -> reactor.router().write(context.shard().id(), command, _ -> {}));
-        recovery = Recovery.ifNeeded(reactor, leader, sagas, dispatcher, context.gateways(), context.feed());
+        recovery = Recovery.ifNeeded(
+                reactor, leader, sagas, dispatcher, context.gateways(), context.feed(), context.history());
         calls = recovery == null ? new Calls.Direct(dispatcher) : recovery;
         sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(calls::inherit));
     }

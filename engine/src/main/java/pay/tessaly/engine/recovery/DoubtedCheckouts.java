@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -22,6 +23,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Restoration;
 import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Movement;
@@ -39,7 +41,7 @@ import pay.tessaly.money.saga.Saga;
 final class DoubtedCheckouts {
     private static final int MAX_READS = 128;
     private static final long AGAIN_MS = 5000;
-    private static final long TERMS_POLL_MS = 100;
+    private static final long POLL_MS = 100;
 
     private record Row(Movement movement, OperationRef ref) {}
 
@@ -47,6 +49,7 @@ final class DoubtedCheckouts {
     private final Leader leader;
     private final BackgroundPace pace;
     private final Orchestrator shard;
+    private final EnclosingHistory history;
     private final ShardFeed feed;
     private final Searches searches;
     private final SincePromotion sincePromotion;
@@ -60,7 +63,7 @@ final class DoubtedCheckouts {
     private final ArrayDeque<String> unread = new ArrayDeque<>();
 
     /** Until the resume, a lost refund is left to its client, who also has its note. */
-    private final List<RestorationCommand.BookRefund> leftToClients = new ArrayList<>();
+    private final ArrayDeque<RestorationCommand.BookRefund> leftToClients = new ArrayDeque<>();
 
     private @Nullable LostRows lostRows;
     private boolean hasAllRows;
@@ -73,6 +76,7 @@ final class DoubtedCheckouts {
             Reactor reactor,
             Leader leader,
             Orchestrator shard,
+            EnclosingHistory history,
             ShardFeed feed,
             Searches searches,
             SincePromotion sincePromotion,
@@ -81,6 +85,7 @@ final class DoubtedCheckouts {
         this.leader = leader;
         pace = new BackgroundPace(reactor.loop(), leader);
         this.shard = shard;
+        this.history = history;
         this.feed = feed;
         this.searches = searches;
         this.sincePromotion = sincePromotion;
@@ -166,8 +171,7 @@ final class DoubtedCheckouts {
         }
         if (!resumed && RecoveryStage.of(placement).hasResumed()) {
             resumed = true;
-            leftToClients.forEach(leader::propose);
-            leftToClients.clear();
+            bookUnsentRefunds();
             List.copyOf(reading).forEach(this::releaseIfKnown);
         }
         if (lostRows == null) {
@@ -175,6 +179,18 @@ final class DoubtedCheckouts {
         }
         hasAllRows = lostRows.readOn();
         readSome();
+    }
+
+    /** Their checkouts may have ended and been evicted since they were read. */
+    private void bookUnsentRefunds() {
+        try {
+            for (; !leftToClients.isEmpty(); leftToClients.remove()) {
+                RestorationCommand.BookRefund refund = leftToClients.element();
+                leader.propose(history.withCheckout(refund.asked().checkout(), refund));
+            }
+        } catch (Evicted _) {
+            leader.later(POLL_MS, this::bookUnsentRefunds);
+        }
     }
 
     /** Whether the refund would be refused for good, although the feed may yet show that it failed only late. */
@@ -223,7 +239,7 @@ final class DoubtedCheckouts {
             return;
         }
         if (rowsOf(id).stream().filter(row -> termsOf(row) == null).count() > 0) {
-            leader.later(TERMS_POLL_MS, () -> commit(checkout, record));
+            leader.later(POLL_MS, () -> commit(checkout, record));
             return;
         }
         List<ReconcileCommand.TakeBack> facts = new ArrayList<>();

@@ -2,6 +2,8 @@ package pay.tessaly.engine.recovery;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -15,6 +17,7 @@ import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.reconcile.Break;
@@ -39,6 +42,7 @@ final class LostTransfers {
     private final Reactor reactor;
     private final Leader leader;
     private final SagaStateMachine sagas;
+    private final EnclosingHistory history;
     private final Gateways gateways;
     private final ShardFeed feed;
     private final Searches searches;
@@ -52,6 +56,7 @@ final class LostTransfers {
             Reactor reactor,
             Leader leader,
             SagaStateMachine sagas,
+            EnclosingHistory history,
             Gateways gateways,
             ShardFeed feed,
             Searches searches,
@@ -59,6 +64,7 @@ final class LostTransfers {
         this.reactor = reactor;
         this.leader = leader;
         this.sagas = sagas;
+        this.history = history;
         this.gateways = gateways;
         this.feed = feed;
         this.searches = searches;
@@ -247,9 +253,18 @@ final class LostTransfers {
         });
     }
 
+    /** A lost refund's checkout may be evicted, and the resume then waits for it. */
     private void save(Decline decline) {
-        leader.propose(PartTag.RECONCILIATION.address(
-                new ReconcileCommand.TakeBack(Movement.failureOf(decline), decline.ref())));
+        Encodable command = PartTag.RECONCILIATION.address(
+                new ReconcileCommand.TakeBack(Movement.failureOf(decline), decline.ref()));
+        if (Evicted.interrupts(
+                () -> leader.propose(history.withCheckout(decline.ref().owner(), command)))) {
+            unanswered++;
+            leader.later(LOOK_EVERY_MS, () -> {
+                unanswered--;
+                save(decline);
+            });
+        }
     }
 
     private Declines declines() {

@@ -23,6 +23,7 @@ import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OneStepSaga;
@@ -60,7 +61,8 @@ public final class Recovery implements Calls {
             SagaStateMachine sagas,
             CallDispatcher dispatcher,
             Gateways gateways,
-            ShardFeed feed) {
+            ShardFeed feed,
+            EnclosingHistory history) {
         this.reactor = reactor;
         this.leader = leader;
         this.sagas = sagas;
@@ -68,11 +70,11 @@ public final class Recovery implements Calls {
         this.gateways = gateways;
         sincePromotion = new SincePromotion(reactor, gateways);
         searches = new Searches(reactor, leader, gateways, feed, sincePromotion);
-        lostTransfers = new LostTransfers(reactor, leader, sagas, gateways, feed, searches, sincePromotion);
+        lostTransfers = new LostTransfers(reactor, leader, sagas, history, gateways, feed, searches, sincePromotion);
         held = new HeldCalls(reactor, leader, dispatcher, searches, lostTransfers, this::isOutdated);
         doubted = sagas instanceof Orchestrator shard
                 ? new DoubtedCheckouts(
-                        reactor, leader, shard, feed, searches, sincePromotion, call -> held.add(call, false))
+                        reactor, leader, shard, history, feed, searches, sincePromotion, call -> held.add(call, false))
                 : null;
     }
 
@@ -86,12 +88,13 @@ public final class Recovery implements Calls {
             SagaStateMachine sagas,
             CallDispatcher dispatcher,
             Gateways gateways,
-            ShardFeed feed) {
+            ShardFeed feed,
+            EnclosingHistory history) {
         boolean isNeeded = RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE
                 || (sagas instanceof Orchestrator shard
                         ? shard.restoration().count() > 0
                         : RecoveryStage.hasOutwaited(reactor.view().placement()));
-        return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateways, feed) : null;
+        return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateways, feed, history) : null;
     }
 
     /** @param askHome gives the home shard's answer, or null */

@@ -78,6 +78,17 @@ public final class EnclosingHistory implements ShardHistory {
         return out -> command.write(out.raw(records));
     }
 
+    /**
+     * For a command that the leader proposes by itself, outside the admission of another.
+     *
+     * @throws pay.tessaly.base.Evicted if the checkout has yet to be fetched
+     */
+    public Encodable withCheckout(String checkout, Encodable command) {
+        startCommand();
+        enclose(checkout);
+        return around(command);
+    }
+
     /** Takes what {@link #around} has put in front of a command. */
     void open(Decoder command) {
         enclosed.clear();

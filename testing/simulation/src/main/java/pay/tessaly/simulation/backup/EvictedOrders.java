@@ -64,7 +64,7 @@ final class EvictedOrders {
 
     private void hold(String id, String order) {
         client.await("PUT", path(id), order);
-        await(() -> client.get(path(id)).path("status").asString().equals("authorized"), "a hold");
+        awaitStatus(id, "authorized");
     }
 
     /** Later sales must have filled their segments. */
@@ -115,10 +115,46 @@ final class EvictedOrders {
         time.passMs(FORGOTTEN_MS);
     }
 
-    void refundOne() {
+    /** Returns its id. */
+    String refundOne() {
         String id = untouched.pollFirstEntry().getKey();
         Promotion.expect(put(id + "/refunds/r", REFUND), "status", "succeeded");
         Promotion.expect(put(id + "/refunds/too-much", REFUND.replace("300", "701")), "status", "failed");
+        return id;
+    }
+
+    void askRefund(String id) {
+        Reply reply = client.await("PUT", path(id) + "/refunds/r", REFUND);
+        Violation.unless(reply.isSuccess(), "the refund of %s got %s", id, reply);
+    }
+
+    void awaitRefund(String id, String status) {
+        awaitStatus(id + "/refunds/r", status);
+    }
+
+    private void awaitStatus(String id, String status) {
+        await(() -> client.get(path(id)).path("status").asString().equals(status), id + " to be " + status);
+    }
+
+    /** A new order's first leg is shipped and refunded, and then its second is shipped. The gateway mustn't decide on refunds. */
+    void endWithOpenRefund(String id) {
+        hold(id, order("someone", true).replace("}]", "}, {\"seller\": \"bob\", \"amount\": 500}]"));
+        client.await("POST", path(id) + "/legs/ann/capture?wait=5", "");
+        askRefund(id);
+        client.await("POST", path(id) + "/legs/bob/capture?wait=5", "");
+        awaitStatus(id, "completed");
+    }
+
+    void failRefundLate(String id) {
+        tellGateway("/sim/failures", OperationType.REFUND, id);
+    }
+
+    private void tellGateway(String control, OperationType type, String id) {
+        OperationRecord operation = world.gateway().operations().stream()
+                .filter(each -> each.type() == type && id.equals(each.checkout()))
+                .findFirst()
+                .orElseThrow();
+        world.gateway().control("POST", control, "{\"operation\": \"" + operation.id() + "\"}");
     }
 
     /** Changes come first, so that each has to fetch its order. */
@@ -157,11 +193,7 @@ final class EvictedOrders {
 
     private void chargeOneBack() {
         String id = untouched.pollLastEntry().getKey();
-        OperationRecord capture = world.gateway().operations().stream()
-                .filter(each -> each.type() == OperationType.CAPTURE && id.equals(each.checkout()))
-                .findFirst()
-                .orElseThrow();
-        world.gateway().control("POST", "/sim/chargebacks", "{\"operation\": \"" + capture.id() + "\"}");
+        tellGateway("/sim/chargebacks", OperationType.CAPTURE, id);
         long untilMs = time.nowMs() + PATIENCE_MS;
         while (!client.get("/v1/late-facts").findValuesAsString("checkout").contains(id)) {
             Violation.unless(time.nowMs() < untilMs, "the chargeback of %s was never booked", id);

@@ -10,12 +10,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.restore.ArchiveOperator;
@@ -43,7 +46,9 @@ public final class EvictionStories implements Scenario {
             EvictionStories::backupOutlivesTheStore,
             EvictionStories::storeHasOtherSegments,
             EvictionStories::webhookComesBack,
-            EvictionStories::allRestartWithoutTheStore);
+            EvictionStories::allRestartWithoutTheStore,
+            EvictionStories::refundsStayOpenThroughASlowSplit,
+            EvictionStories::refundsAreLostWithATrailingArchive);
 
     public static final int COUNT = STORIES.size();
 
@@ -169,14 +174,87 @@ public final class EvictionStories implements Scenario {
         evict();
         orders.refundOne();
         client.await("PUT", "/v1/cluster/checkout-shards", "{\"count\": 2}");
-        orders.await(
-                () -> world.placement().orElseThrow().splits().all().stream()
-                        .anyMatch(split -> split.stage() == Split.Stage.OWNING),
-                "the split");
+        awaitSplit();
         orders.sellNew(80);
         orders.awaitEviction();
         orders.useAll();
         orders.capture("held");
+    }
+
+    /** They begin before their checkouts end, so each decline reads a record of the kind that is evicted. */
+    private void refundsStayOpenThroughASlowSplit() {
+        world.gateway()
+                .intercept(request -> request.method().equals("POST")
+                                && request.target().contains("refund")
+                                && new String(request.body(), StandardCharsets.UTF_8).contains("parcels-")
+                        ? new Response(500, Headers.NONE, new byte[0])
+                        : null);
+        List<String> ids =
+                IntStream.range(0, 8).mapToObj(number -> "parcels-" + number).toList();
+        ids.forEach(orders::endWithOpenRefund);
+        evict();
+        // The child stores its base, and then its segments. But it asks for the ids only once its log is stored.
+        Runnable letCopy = store.hangRanges();
+        client.await("PUT", "/v1/cluster/checkout-shards", "{\"count\": 2}");
+        time.passMs(10_000);
+        Runnable mend = store.refuseWrites(name -> name.contains("/log/"));
+        letCopy.run();
+        orders.await(() -> hasChildCopiedAny(ids), "the child's copy");
+        time.passMs(40_000);
+        Violation.unless(splitsAt(Split.Stage.FILLING).findAny().isPresent(), "the split wasn't held up");
+        mend.run();
+        awaitSplit();
+        withoutFetching(() -> {
+            world.gateway().setWeather(Weather.parse("{\"decline_refund\": 1}"));
+            world.gateway().intercept(_ -> null);
+            ids.forEach(id -> orders.awaitRefund(id, "failed"));
+        });
+    }
+
+    private boolean hasChildCopiedAny(List<String> ids) {
+        return splitsAt(Split.Stage.FILLING)
+                .map(split -> world.machines().getFirst().inspect(split.child()))
+                .anyMatch(child -> child != null
+                        && ids.stream().anyMatch(id -> child.history().find(id) != null));
+    }
+
+    private void awaitSplit() {
+        orders.await(() -> splitsAt(Split.Stage.OWNING).findAny().isPresent(), "the split");
+    }
+
+    private Stream<Split> splitsAt(Split.Stage stage) {
+        return world.placement().orElseThrow().splits().all().stream().filter(split -> split.stage() == stage);
+    }
+
+    /** Of four lost refunds, two fail late. One of each kind is sent again. The fourth has then moved nothing, and is only a late fact. */
+    private void refundsAreLostWithATrailingArchive() {
+        client.await("PUT", Enabling.PATH, Enabling.waiting(false));
+        awaitState("trailing");
+        evict();
+        storeNewBase();
+        orders.rest();
+        Runnable mend = store.refuseWrites(_ -> true);
+        List<String> ids = Stream.generate(orders::refundOne).limit(4).toList();
+        world.machines().forEach(Machine::destroy);
+        ids.subList(2, 4).forEach(orders::failRefundLate);
+        mend.run();
+        ArchiveOperator operator = new ArchiveOperator(world);
+        operator.start(operator.takeOver(() -> {}), 3);
+        Promotion.expect(operator.tryToPromote(), "stage", "replaying");
+        Violation.unless(orders.areEvicted(), "a restore needs room for evicted orders");
+        RestoreSteps steps = new RestoreSteps(world);
+        steps.await("can_resume");
+        List.of(ids.get(0), ids.get(2)).forEach(orders::askRefund);
+        steps.book();
+        steps.resume("{}");
+        ids.subList(0, 3).forEach(id -> orders.awaitRefund(id, "succeeded"));
+        orders.await(
+                () -> client.get("/v1/late-facts")
+                        .findValuesAsString("checkout")
+                        .containsAll(ids.subList(2, 4)),
+                "the late failures");
+        orders.await(() -> client.get("/v1/reconciliation").path("open_breaks").asInt() == 0, "the breaks to close");
+        orders.useAll();
     }
 
     /** The old store is needed until the new one is on, and no longer. */
