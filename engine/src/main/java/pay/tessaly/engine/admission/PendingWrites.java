@@ -11,7 +11,10 @@ package pay.tessaly.engine.admission;
  * load just over capacity would pass for one stall after another, and what is accepted would always wait as long as in one.
  *
  * <p>A stall also shows as a silence, in which nothing is saved. A queue that grows while saves go on is no stall, so it
- * may go beyond its room by little more than the longest recent silence.
+ * may go beyond its room by little more than the longest recent silence. The silence may be the clients' own, before a burst.
+ *
+ * <p>A queue that stays half empty while nothing is refused shows <em>slack</em>. That ends an overload, and earns patience as fast
+ * as it passes. Otherwise each later stall or burst would bring enough refusals to keep a cluster overloaded that has time to spare.
  */
 public final class PendingWrites {
     /** The wait that overload is held to. */
@@ -64,7 +67,9 @@ public final class PendingWrites {
     private int mostWaiting;
     private double patienceMs = STALL_MS;
 
-    /** When a write last ended, or the queue was last empty. */
+    /** When the queue last showed that it has no slack. */
+    private long pressedMs;
+    /** When a write last ended. */
     private long progressMs;
 
     private double longestSilenceMs = STALL_MS;
@@ -72,6 +77,7 @@ public final class PendingWrites {
     PendingWrites(double minPacePerS, long nowMs) {
         this.minPacePerS = minPacePerS;
         updatedMs = nowMs;
+        pressedMs = nowMs;
         progressMs = nowMs;
     }
 
@@ -85,6 +91,7 @@ public final class PendingWrites {
         }
         if (excessMs >= allowedExcessMs() || (isOverloaded() && (full || riseTokens < 1))) {
             refused.add(1);
+            pressedMs = updatedMs;
             patienceMs = Math.max(0, patienceMs - REFUSAL_COST * 1000 / pacePerS());
             return false;
         }
@@ -139,7 +146,7 @@ public final class PendingWrites {
             riseTokens = Math.min(room(), riseTokens + MAX_RISE * pacePerS() * elapsedMs / 1000);
             usual.pass(elapsedMs);
             updatePatience(elapsedMs);
-            progressMs = waiting == 0 ? nowMs : progressMs;
+            noteSlack(elapsedMs);
             longestSilenceMs = Math.clamp(
                     Math.max(longestSilenceMs - PATIENCE_FALL * elapsedMs, (double) (nowMs - progressMs)), 0, STALL_MS);
             // Under overload no save is quick. But if refusing only lowers the pace, the delay wasn't a queue.
@@ -161,6 +168,15 @@ public final class PendingWrites {
         }
     }
 
+    private void noteSlack(long elapsedMs) {
+        if (waiting > room() / 2) {
+            pressedMs = updatedMs;
+        } else if (updatedMs - pressedMs >= TARGET_DELAY_MS) {
+            refused.set(0);
+            patienceMs = Math.min(STALL_MS, patienceMs + elapsedMs);
+        }
+    }
+
     private boolean hasOutgrownAStall(long nowMs) {
         mostWaiting = fullSinceMs == NEVER ? waiting : Math.max(mostWaiting, waiting);
         fullSinceMs = Math.min(fullSinceMs, nowMs);
@@ -168,6 +184,7 @@ public final class PendingWrites {
     }
 
     private void startOverload() {
+        pressedMs = updatedMs;
         if (updatedMs > electedMs + PACE_WINDOW_MS) {
             refused.set(Math.max(refused.perS(), pacePerS()));
         }

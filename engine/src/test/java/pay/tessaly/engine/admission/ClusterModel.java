@@ -23,9 +23,12 @@ final class ClusterModel {
     private final Random random = new Random(1);
     private final PriorityQueue<Save> saves = new PriorityQueue<>(Comparator.comparingLong(Save::doneMs));
     private final ArrayDeque<Long> capturesAtMs = new ArrayDeque<>();
+    private final PriorityQueue<Long> retriesAtMs = new PriorityQueue<>();
     private final double checkoutMs;
     private int roundTripMs;
     private int pauseMs;
+    private int burstEveryMs = 1;
+    private boolean retries;
     private double busyUntilMs;
     private long electedMs = Long.MIN_VALUE;
     private long nowMs;
@@ -44,6 +47,16 @@ final class ClusterModel {
         pauseMs = forMs;
     }
 
+    /** Clients that are short of CPU themselves send what has come due all at once. */
+    void sendEvery(int ms) {
+        burstEveryMs = ms;
+    }
+
+    /** A refused client tries once more, after 1 to 3 s. Shares are still of first attempts. */
+    void retryRefusals() {
+        retries = true;
+    }
+
     void stall(long forMs) {
         busyUntilMs = Math.max(busyUntilMs, nowMs) + forMs;
     }
@@ -57,26 +70,42 @@ final class ClusterModel {
         List<Long> tookMs = new ArrayList<>();
         long offered = 0;
         long accepted = 0;
+        long acceptedLater = 0;
         for (long startMs = nowMs; nowMs < startMs + forMs; nowMs++) {
             finishSaves(tookMs);
             if (pauseMs > 0 && random.nextInt(1000) == 0) {
                 stall(pauseMs);
             }
+            if (nowMs % burstEveryMs != 0) {
+                continue;
+            }
+            for (; !retriesAtMs.isEmpty() && retriesAtMs.element() <= nowMs; retriesAtMs.remove()) {
+                acceptedLater += submit() ? 1 : 0;
+            }
             for (; offered < (nowMs - startMs + 1) * perS / 1000; offered++) {
-                PendingWrites queue = admission.queueOf(random.nextInt(SHARDS), SHARDS, nowMs);
-                if (queue.admits(nowMs)) {
+                if (submit()) {
                     accepted++;
-                    queue.sent();
-                    long doneMs = work(checkoutMs / 3) + 2L * roundTripMs + random.nextInt(roundTripMs + 1);
-                    saves.add(new Save(queue, nowMs, doneMs));
+                } else if (retries) {
+                    retriesAtMs.add(nowMs + random.nextLong(1000, 3000));
                 }
             }
         }
         tookMs.sort(null);
         return new Result(
                 (double) accepted / offered,
-                1000.0 * accepted / forMs,
+                1000.0 * (accepted + acceptedLater) / forMs,
                 tookMs.isEmpty() ? 0 : tookMs.get(tookMs.size() * 99 / 100));
+    }
+
+    private boolean submit() {
+        PendingWrites queue = admission.queueOf(random.nextInt(SHARDS), SHARDS, nowMs);
+        if (!queue.admits(nowMs)) {
+            return false;
+        }
+        queue.sent();
+        long doneMs = work(checkoutMs / 3) + 2L * roundTripMs + random.nextInt(roundTripMs + 1);
+        saves.add(new Save(queue, nowMs, doneMs));
+        return true;
     }
 
     private void finishSaves(List<Long> tookMs) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each node is offered three quarters of its capacity, unless the test says otherwise. */
 class PendingWritesTest {
@@ -49,6 +50,35 @@ class PendingWritesTest {
             node.stall(stallMs);
             assertThat(node.offer(usual, 10_000).acceptedShare()).isEqualTo(1);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 250, 350})
+    void laterStallsDoNotKeepAnOverloadAlive(int stallMs) {
+        ClusterModel node = warm(11_000, 5, 7000);
+        node.retryRefusals();
+        node.offer(22_000, 10_000);
+        for (int stalls = 0; stalls < 4; stalls++) {
+            node.stall(stallMs);
+            node.offer(7000, 1700);
+        }
+
+        for (int stalls = 0; stalls < 10; stalls++) {
+            node.stall(stallMs);
+            assertThat(node.offer(7000, 1700).acceptedShare()).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 300, 600})
+    void clientsThatSendInBurstsDoNotKeepAnOverloadAlive(int everyMs) {
+        ClusterModel node = warm(11_000, 1, 7000);
+        node.retryRefusals();
+        node.offer(22_000, 10_000);
+        node.sendEvery(everyMs);
+        node.offer(7000, 9000);
+
+        assertThat(node.offer(7000, 18_000).acceptedShare()).isEqualTo(1);
     }
 
     @Test
