@@ -103,12 +103,12 @@ public final class Budgets implements Topic<CallCounts> {
                 neededMs = result.answer().sum(most.limitsAny() ? Count.SENT : Count.REFUSED, Priority.ALL) > 0
                         ? nowMs
                         : neededMs;
-                heardMostMs = 2 * nodes > members().size() ? nowMs : heardMostMs;
+                heardMostMs = 2 * nodes > lease.nodes() || !lease.limitsAny() ? nowMs : heardMostMs;
                 // The first round only starts the counts. And nodes that have just fallen silent still spend their
                 // shares.
                 boolean waits = lastMs == Long.MIN_VALUE
                         || (heardMostMs < nowMs && nowMs < heardMostMs + GatewayBudget.OWNERLESS_MS);
-                Lease next = waits ? lease : own.next(result.answer(), nodes, nowMs - lastMs, most);
+                Lease next = waits ? lease : own.next(result.answer(), nodes, areMost(nodes), nowMs - lastMs, most);
                 loop.schedule(Math.max(0, nowMs + ROUND_MS - loop.nowMs()), () -> run(own, next, nowMs));
             });
         }
@@ -127,11 +127,15 @@ public final class Budgets implements Topic<CallCounts> {
         }
     }
 
-    /** Until all run 0.5, each node is the owner of a budget of its own. */
+    /** A node of 0.4 ignores a topic that it doesn't know, so it counts as absent, and the rest needn't wait for the feature level. */
     private List<String> members() {
-        return view.placement().featureLevel().atLeast(FeatureLevel.V0_5)
-                ? view.newest().members().stream().map(Member::name).toList()
-                : List.of(self);
+        return view.newest().members().stream().map(Member::name).toList();
+    }
+
+    /** Before the upgrade has ended, an absent node may well be sending, at a rate of its own. */
+    private boolean areMost(int nodes) {
+        int all = members().size();
+        return view.placement().featureLevel().atLeast(FeatureLevel.V0_5) ? 2 * nodes > all : nodes >= all;
     }
 
     @Override

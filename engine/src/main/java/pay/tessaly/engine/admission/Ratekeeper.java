@@ -54,10 +54,10 @@ final class Ratekeeper {
                 .toList();
     }
 
-    Lease next(CallCounts total, int nodes, long elapsedMs, Lease declared) {
+    /** @param isOfMost whether so many nodes took part that the rest can't be the cause of lasting refusals */
+    Lease next(CallCounts total, int nodes, boolean isOfMost, long elapsedMs, Lease declared) {
         long refused = total.sum(REFUSED, Priority.ALL);
         long lagMs = total.sum(REFUSAL_MS, Priority.ALL) / Math.max(1, refused);
-        boolean isOfMost = 2 * nodes > declared.nodes();
         long sales = total.sum(SENT, Priority.SALES);
         long refusedSales = total.sum(REFUSED, Priority.SALES);
         long taken = total.sum(SENT, Priority.ALL) - refused;

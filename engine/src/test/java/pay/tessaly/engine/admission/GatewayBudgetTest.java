@@ -36,7 +36,7 @@ class GatewayBudgetTest {
     /** One of the owner's. */
     private void round() {
         loop.nowMs += 200;
-        nextLease = keeper.next(budget.renew(nextLease, loop), 1, 200, declared);
+        nextLease = keeper.next(budget.renew(nextLease, loop), 1, true, 200, declared);
     }
 
     /** For a second. */
@@ -114,7 +114,7 @@ class GatewayBudgetTest {
     void aDeclaredRateThatIsRaisedIsNotKeptAsALearnedOne() {
         Lease low = Lease.declared(1, 1, 1, 1);
         Lease high = Lease.declared(100, 0, 50, 1);
-        Lease next = new Ratekeeper(low, low).next(high.total(), 1, 200, high);
+        Lease next = new Ratekeeper(low, low).next(high.total(), 1, true, 200, high);
 
         assertThat(next).isEqualTo(high);
     }

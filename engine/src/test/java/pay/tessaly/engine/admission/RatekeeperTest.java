@@ -51,7 +51,7 @@ class RatekeeperTest {
                 counts.add(Count.REFUSED, Priority.CAPTURE, calls - accepted);
             }
             lease = nextLease;
-            nextLease = keeper.next(counts, 1, ROUND_MS, UNDECLARED);
+            nextLease = keeper.next(counts, 1, true, ROUND_MS, UNDECLARED);
             all.add(counts);
         }
         long sent = all.get(Count.SENT, Priority.CAPTURE);

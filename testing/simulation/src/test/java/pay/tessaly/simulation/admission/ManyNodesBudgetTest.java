@@ -65,16 +65,16 @@ class ManyNodesBudgetTest implements Loop {
         expectSharing(1000, 100, false);
     }
 
-    /** The limit of the suite brownout-before-upgrade, which its few nodes exceed only in some seeds. */
-    @Test
-    @ExpectedToFail(value = "nodes-overrun-gateway-before-upgrade", withExceptions = AssertionError.class)
-    void fewCallsAreRefusedBeforeTheUpgrade() {
+    /** The nodes of 0.4 take no orders here. They ignore the owner, and so hide those below them in its tree. */
+    @ParameterizedTest
+    @CsvSource({"12, 0", "30, 0", "30, 1", "60, 40"})
+    void fewCallsAreRefusedBeforeTheUpgrade(int nodes, int oldNodes) {
         level = FeatureLevel.V0_4;
-        overload(12, 100, false);
+        dead = oldNodes;
+        overload(nodes, 100, false);
         sell(150, 15_000);
-        time.passUntil(() -> open == 0, 15_000);
 
-        assertThat((double) refused / sent).isLessThan(0.1);
+        expectShared(100);
     }
 
     private void overload(int nodes, int perS, boolean isDeclared) {
@@ -90,6 +90,10 @@ class ManyNodesBudgetTest implements Loop {
         firstDead = owner;
         dead = nodes / 2;
         sell(1.5 * perS, 15_000);
+        expectShared(perS);
+    }
+
+    private void expectShared(int perS) {
         double used = (sent - refused) / 25.0 / perS;
         time.passUntil(() -> open == 0, 15_000);
 
