@@ -95,6 +95,9 @@ public final class GatewayBudget {
         draining = !queue.isEmpty();
         if (draining) {
             timer.schedule(DRAIN_MS, () -> drain(timer));
+            if (isOwnerless(timer.nowMs())) {
+                findOwner.run();
+            }
         }
     }
 
@@ -146,6 +149,7 @@ public final class GatewayBudget {
             Priority.ALL.forEach(lane -> reported.add(count, lane, Math.round(reading(count, lane))));
         }
         adopt(next);
+        tokens.take(lease.isScarce() && tokens.hasToken() ? place : 0);
         return reported;
     }
 
@@ -154,7 +158,7 @@ public final class GatewayBudget {
         return switch (count) {
             case OPEN -> backlog.owed(lane);
             case QUEUED -> backlog.calls(lane, queue.size(lane));
-            case WANTED_PER_MINUTE -> 60 * (backlog.sentPerS(lane) + 2 * queue.size(lane));
+            case WANTED_PER_MINUTE -> 60 * (Math.max(0, backlog.sentPerS(lane) - (lease.isScarce() ? 1 : 0)) + 2 * queue.size(lane));
             case BUSY_NODES -> Math.min(1, reading(Count.WANTED_PER_MINUTE, lane) / 60);
             case SHOPPERS -> crowd.shoppers.doubleValue();
             case SHOPPERS_CALLS -> crowd.calls.doubleValue();
@@ -226,7 +230,7 @@ public final class GatewayBudget {
             }
             // Its own calls may take as long again, or a large order would never fit.
             boolean isTooLarge = work != Work.CHECKOUT && calls > 2 * allowedS * capacityPerS();
-            if (isTooLarge || (roomByRank(work) <= 0 && !takeShare(work, calls))) {
+            if (isTooLarge || (!takeShare(work, calls) && roomByRank(work) <= 0)) {
                 return Room.AT_RATE_LIMIT;
             }
             backlog.reserve(work.lane, calls);
@@ -282,8 +286,9 @@ public final class GatewayBudget {
                 - queuedFrom(first, work == Work.CAPTURE ? Priority.AUTHORIZATION : work.lane);
     }
 
+    /** Each node saves up a token, so no more of them may use one than the gateway takes calls in a second. */
     private boolean takeShare(Work work, int calls) {
-        boolean hasToken = work.share > 0 && shareTokens.get(work.ordinal()).hasToken();
+        boolean hasToken = work.share > 0 && place * lease.nodes() < capacityPerS() && shareTokens.get(work.ordinal()).hasToken();
         shareTokens.get(work.ordinal()).take(hasToken ? calls : 0);
         return hasToken;
     }

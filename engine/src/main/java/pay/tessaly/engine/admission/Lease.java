@@ -70,6 +70,11 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total)
         return whole.isOn() || lanes.stream().anyMatch(Limit::isOn);
     }
 
+    /** Whether there is less than is wanted, and not a request a second for each node. An idle node then neither asks for a turn nor keeps one. */
+    boolean isScarce() {
+        return whole.perS < nodes && whole.perS < total.sum(WANTED_PER_MINUTE, Priority.ALL) / 60.0;
+    }
+
     double perS(Priority lane) {
         return Math.min(of(lane).perS, lane.isPoll() ? MINOR_SHARE * whole.perS : Double.POSITIVE_INFINITY);
     }

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.gather.ScatterGather;
@@ -60,7 +59,6 @@ class ManyNodesBudgetTest implements Loop {
     }
 
     @Test
-    @ExpectedToFail(value = "many-nodes-overrun-small-gateway", withExceptions = AssertionError.class)
     void aGatewayIsSharedByMoreNodesThanItTakesCallsASecond() {
         expectSharing(1000, 100, false);
     }
