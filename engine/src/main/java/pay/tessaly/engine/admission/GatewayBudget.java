@@ -27,6 +27,12 @@ public final class GatewayBudget {
     /** How much of a rate may be saved up. Checkouts save a second of their share, since a refused shopper doesn't ask again. */
     private static final double BURST_S = 0.05;
 
+    /** A run can fill a small gateway before any limit shows. So it starts at the first rate, and gains on what it sends up to the second. */
+    private static final double RUN_FIRST_PER_S = 10;
+
+    private static final double RUN_STARTED_PER_S = 150;
+    private static final double RUN_GAIN = 1.5;
+
     private static final long DRAIN_MS = 5;
 
     /** A node that needs an owner, and has heard of none for this long, becomes it. */
@@ -43,6 +49,7 @@ public final class GatewayBudget {
     private final List<TokenBucket> shareTokens = Arrays.stream(Work.values())
             .map(work -> new TokenBucket(work == Work.CHECKOUT ? 1 : BURST_S))
             .toList();
+    private final TokenBucket runTokens = new TokenBucket(1);
     private Lease lease;
     private CallCounts unreported = new CallCounts();
     private CallCounts reported = new CallCounts();
@@ -177,14 +184,14 @@ public final class GatewayBudget {
         for (Work work : Work.values()) {
             shareTokens
                     .get(work.ordinal())
-                    .setRate(work.share == 0 ? 0 : work.share * capacityPerS() / peers(work.lane));
+                    .setRate(work.share == 0 ? 0 : work.share * capacityPerS(work) / peers(work.lane));
         }
         queuedLanes = lanes;
         publish();
     }
 
     private void publish() {
-        strained = lease.whole().isOn()
+        strained = Double.isFinite(capacityPerS(Work.SHOPPER))
                 || isSlow(Priority.AUTHORIZATION)
                 || backlog.hasOverdueCalls()
                 || backlog.open() >= MAX_OPEN_CALLS;
@@ -202,6 +209,10 @@ public final class GatewayBudget {
             if (nowMs - RateController.LIFT_MS > heardMs && !lease.equals(declared.get())) {
                 adopt(declared.get());
             }
+            double payoutsPerS = backlog.sentPerS(Priority.PAYOUT);
+            boolean hasStarted = lease.whole().isOn() || payoutsPerS >= RUN_STARTED_PER_S;
+            runTokens.setRate(hasStarted ? Double.POSITIVE_INFINITY : RUN_FIRST_PER_S + RUN_GAIN * payoutsPerS);
+            runTokens.refill(elapsedMs);
         }
     }
 
@@ -218,7 +229,7 @@ public final class GatewayBudget {
             advance(nowMs);
             double allowedS = DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000;
             if (work == Work.SHOPPER) {
-                double room = capacityPerS() * Math.min(work.patienceS, 2 * allowedS)
+                double room = capacityPerS(work) * Math.min(work.patienceS, 2 * allowedS)
                         - inCluster(Count.SHOPPERS_CALLS, work.lane);
                 return room > 0 || takeShare(work, calls)
                         ? null
@@ -243,10 +254,12 @@ public final class GatewayBudget {
         advance(nowMs);
         double room = Math.min(
                 room(work, DEADLINE_SHARE * FINAL_WITHIN_MS / 1000).calls, roomAtPace(work.lane, 2 * work.patienceS));
+        room = work == Work.RUN ? Math.min(room, runTokens.available()) : room;
         int granted = (int) Math.clamp(Math.ceil(Math.min(room, roomByRank(work))), 0, wanted);
         int ofShare =
                 (int) Math.clamp(Math.ceil(Math.min(room, work.share * capacityPerS() / peers(work.lane))), 0, wanted);
         granted = granted == 0 && takeShare(work, ofShare) ? ofShare : granted;
+        runTokens.take(work == Work.RUN ? granted : 0);
         backlog.reserve(work.lane, granted);
         return granted;
     }
@@ -321,6 +334,11 @@ public final class GatewayBudget {
     private boolean isSlow(Priority lane) {
         return Double.isFinite(lease.of(lane).capacityPerS())
                 && (lane.isTransfer() || !lease.whole().isOn());
+    }
+
+    /** Without a limit, a crowd is bounded by the rate at the last burst of refusals. */
+    private double capacityPerS(Work work) {
+        return work == Work.SHOPPER && !lease.whole().isOn() ? lease.of(Priority.SHOPPER_READ).capacityPerS() : capacityPerS();
     }
 
     private double capacityPerS() {

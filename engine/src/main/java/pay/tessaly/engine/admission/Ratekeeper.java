@@ -42,6 +42,27 @@ final class Ratekeeper {
         }
     }
 
+    /** A few sudden refusals are too little to slow calls for, but enough not to promise a crowd at 3-D Secure many more. */
+    private static final class Bursts {
+        final DecayingRate taken = new DecayingRate(1000);
+        final DecayingRate refused = new DecayingRate(1000);
+        final DecayingRate usuallyRefused = new DecayingRate(20_000);
+        double takenPerS;
+        long forMs;
+
+        double capacityPerS(long nowTaken, long nowRefused, long elapsedMs) {
+            List.of(taken, refused, usuallyRefused).forEach(each -> each.pass(elapsedMs));
+            taken.add((double) nowTaken);
+            refused.add((double) nowRefused);
+            boolean isBurst = refused.perS() > 2.5 + 3 * usuallyRefused.perS();
+            usuallyRefused.add((double) nowRefused);
+            takenPerS = isBurst ? Math.max(SMALL_LANE_PER_S, taken.perS()) : takenPerS;
+            forMs = isBurst ? RateController.LIFT_MS : forMs - elapsedMs;
+            return forMs > 0 ? takenPerS : Double.POSITIVE_INFINITY;
+        }
+    }
+
+    private final Bursts bursts = new Bursts();
     private final RateController whole;
     private final List<Lane> lanes;
 
@@ -72,7 +93,7 @@ final class Ratekeeper {
                 lane.rate.observe(
                         new RateController.Round(elapsedMs, sent - own, sent, own, salesShare, lagMs, isOfMost));
             }
-            double capacityPerS =
+            double capacityPerS = each == Priority.SHOPPER_READ ? bursts.capacityPerS(taken, refusedSales, elapsedMs) :
                     lane.capacityPerS(total.get(REFUSED_AT_ONCE, each), total.get(SETTLED, each), elapsedMs);
             limits[each.ordinal()] = new Limit(lane.rate.perS(), capacityPerS).atMost(declared.of(each));
         }

@@ -24,6 +24,10 @@ final class TokenBucket {
         return tokens >= 1;
     }
 
+    double available() {
+        return Math.floor(tokens);
+    }
+
     void take(double count) {
         tokens -= count;
     }

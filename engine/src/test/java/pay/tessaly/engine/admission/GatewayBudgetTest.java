@@ -77,17 +77,22 @@ class GatewayBudgetTest {
         assertThat(capturesTaken(TIMEOUT_MS)).isEqualTo(7500);
     }
 
-    @Test
-    void asTheQueueGrowsRunsStopFirstThenCapturesThenCheckouts() {
-        declared = Lease.declared(100, 0, 0, 1);
-        assertThat(budget.takeSpare(Work.RUN, 1000, 0)).isEqualTo(50);
-        assertThat(budget.takeSpare(Work.RUN, 1000, 0)).isZero();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void asTheQueueGrowsRunsStopFirstThenCapturesThenCheckouts(boolean isDeclared) {
+        if (isDeclared) {
+            declared = Lease.declared(100, 0, 0, 1);
+        } else {
+            limitTo100();
+            loop.nowMs++;
+        }
+        assertThat(budget.takeSpare(Work.RUN, 1000, loop.nowMs)).isEqualTo(50);
+        assertThat(budget.takeSpare(Work.RUN, 1000, loop.nowMs)).isZero();
         assertThat(capturesTaken(TIMEOUT_MS)).isBetween(100, 103);
         for (int i = 0; i < 150; i++) {
             assertThat(ask(Work.CHECKOUT)).isNull();
         }
-        // Two seconds of the rate, and a second of their share.
-        for (int i = 0; i < 50 + 26; i++) {
+        for (int i = 0; i < 50; i++) {
             ask(Work.CHECKOUT);
         }
         assertThat(ask(Work.CHECKOUT)).contains("rate limit");
@@ -119,12 +124,35 @@ class GatewayBudgetTest {
         assertThat(next).isEqualTo(high);
     }
 
+    /** How many payouts a run opens in this time, if each is made at once. */
+    private int runFor(long ms, long stepMs) {
+        int opened = 0;
+        for (long endMs = loop.nowMs + ms; loop.nowMs < endMs; ) {
+            loop.nowMs += stepMs;
+            int granted = budget.takeSpare(Work.RUN, 500, loop.nowMs);
+            List.of(Count.OPENED, Count.SENT, Count.ANSWERED, Count.SETTLED)
+                    .forEach(count -> count(count, Priority.PAYOUT, granted));
+            opened += granted;
+        }
+        return opened;
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 100, 300})
+    void aRunStartsSlowlyAndIsThenHeldBackNoMore(long stepMs) {
+        assertThat(runFor(1000, stepMs)).isBetween(10, 50);
+        runFor(15_000, stepMs);
+        assertThat(runFor(stepMs, stepMs)).isEqualTo(500);
+    }
+
     @Test
-    void aRunStartsSlowlyAndIsThenHeldBackNoMore() {
-        assertThat(budget.takeSpare(Work.RUN, 500, 0)).isEqualTo(30);
-        assertThat(budget.takeSpare(Work.RUN, 500, 0)).isZero();
-        count(Count.SETTLED, Priority.PAYOUT, 1000);
-        assertThat(budget.takeSpare(Work.RUN, 500, 0)).isEqualTo(500);
+    void aLimitThatIsLiftedFreesARunOnlyByDegrees() {
+        limitTo100();
+        loop.nowMs += 40_000;
+        assertThat(runFor(1000, 100)).isBetween(10, 50);
+        assertThat(budget.mustQueue(Priority.AUTHORIZATION)).isFalse();
+        runFor(15_000, 100);
+        assertThat(runFor(100, 100)).isEqualTo(500);
     }
 
     @Test
@@ -189,15 +217,16 @@ class GatewayBudgetTest {
     }
 
     @Test
-    void aBurstOfRefusalsBoundsTheCrowdAndSteadyStraysDoNot() {
+    void aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot() {
         for (int i = 0; i < 2000; i++) {
             budget.crowd().join(4);
         }
         send(100, 0);
         assertThat(whyCrowded()).isNull();
 
-        send(100, 30);
-        send(60, 0);
+        send(100, 5);
+        send(100, 0);
+        assertThat(budget.mustQueue(Priority.AUTHORIZATION)).isFalse();
         assertThat(whyCrowded()).contains("3-D Secure");
 
         for (int second = 0; second < 60; second++) {
