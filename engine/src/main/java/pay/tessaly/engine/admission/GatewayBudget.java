@@ -165,7 +165,8 @@ public final class GatewayBudget {
         return switch (count) {
             case OPEN -> backlog.owed(lane);
             case QUEUED -> backlog.calls(lane, queue.size(lane));
-            case WANTED_PER_MINUTE -> 60 * (Math.max(0, backlog.sentPerS(lane) - (lease.isScarce() ? 1 : 0)) + 2 * queue.size(lane));
+            case WANTED_PER_MINUTE ->
+                60 * (Math.max(0, backlog.sentPerS(lane) - (lease.isScarce() ? 1 : 0)) + 2 * queue.size(lane));
             case BUSY_NODES -> Math.min(1, reading(Count.WANTED_PER_MINUTE, lane) / 60);
             case SHOPPERS -> crowd.shoppers.doubleValue();
             case SHOPPERS_CALLS -> crowd.calls.doubleValue();
@@ -301,7 +302,9 @@ public final class GatewayBudget {
 
     /** Each node saves up a token, so no more of them may use one than the gateway takes calls in a second. */
     private boolean takeShare(Work work, int calls) {
-        boolean hasToken = work.share > 0 && place * lease.nodes() < capacityPerS() && shareTokens.get(work.ordinal()).hasToken();
+        boolean hasToken = work.share > 0
+                && place * lease.nodes() < capacityPerS()
+                && shareTokens.get(work.ordinal()).hasToken();
         shareTokens.get(work.ordinal()).take(hasToken ? calls : 0);
         return hasToken;
     }
@@ -338,7 +341,9 @@ public final class GatewayBudget {
 
     /** Without a limit, a crowd is bounded by the rate at the last burst of refusals. */
     private double capacityPerS(Work work) {
-        return work == Work.SHOPPER && !lease.whole().isOn() ? lease.of(Priority.SHOPPER_READ).capacityPerS() : capacityPerS();
+        return work == Work.SHOPPER && !lease.whole().isOn()
+                ? lease.of(Priority.SHOPPER_READ).capacityPerS()
+                : capacityPerS();
     }
 
     private double capacityPerS() {

@@ -122,7 +122,8 @@ final class RateController {
         double tolerated = excused
                 + (isTest && round.isOfMost ? FULL_SHARE / 4 : FULL_SHARE) * judged
                 + (isTest || !round.isOfMost ? 1.5 : 3) * deviation;
-        double harmless = Double.isFinite(perS) ? 0 : OVERLOAD_SHARE * judged + 3 * deviation;
+        double usual = OVERLOAD_SHARE * judged;
+        double harmless = Double.isFinite(perS) ? 0 : usual + 3 * Math.max(deviation, Math.sqrt(2 + usual));
         if (round.refused > 0 && (refused > Math.max(tolerated, harmless) || takesNothing)) {
             isDown = takesNothing && 1000 * taken / sampleMs < MIN_PER_S;
             cut(isTest && !takesNothing && refused / judged > lastShare / 3, strayShare, round.isOfMost);

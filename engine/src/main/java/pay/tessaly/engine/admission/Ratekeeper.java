@@ -93,8 +93,9 @@ final class Ratekeeper {
                 lane.rate.observe(
                         new RateController.Round(elapsedMs, sent - own, sent, own, salesShare, lagMs, isOfMost));
             }
-            double capacityPerS = each == Priority.SHOPPER_READ ? bursts.capacityPerS(taken, refusedSales, elapsedMs) :
-                    lane.capacityPerS(total.get(REFUSED_AT_ONCE, each), total.get(SETTLED, each), elapsedMs);
+            double capacityPerS = each == Priority.SHOPPER_READ
+                    ? bursts.capacityPerS(taken, refusedSales, elapsedMs)
+                    : lane.capacityPerS(total.get(REFUSED_AT_ONCE, each), total.get(SETTLED, each), elapsedMs);
             limits[each.ordinal()] = new Limit(lane.rate.perS(), capacityPerS).atMost(declared.of(each));
         }
         return new Lease(
