@@ -9,6 +9,7 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Stored;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -45,7 +46,7 @@ class EventTest {
     }
 
     private static Event.View view(String checkout, Map<String, String> settings) {
-        var booked = new Booked(new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"), checkout, "s");
+        var booked = new Booked(new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"), checkout, "s", GatewayNumber.BY_HASH);
         byte[] fact = new LateFact(1, 0, 1, booked, 0, "", false).toBytes();
         return new Event(Stored.LATE_FACT, "!late@" + checkout + ":op", fact)
                 .view(event -> new Event.View("chargeback.booked", event.key(), 1, _ -> {}), settings);

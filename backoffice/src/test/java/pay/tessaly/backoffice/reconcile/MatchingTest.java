@@ -383,7 +383,7 @@ class MatchingTest {
     void aRowThatWasResolvedUnderRelease03IsPairedToo(
             boolean isToldFirst, Movement.Type direction, String resolution, long counted) {
         var row = new Movement("op", Movement.Type.UNKNOWN, "USD", 5, "", "odd");
-        var found = new Difference(Difference.Cause.UNKNOWN_ROW, row, null, "", "", "");
+        var found = new Difference(Difference.Cause.UNKNOWN_ROW, row, null, "", "", "", GatewayNumber.BY_HASH);
         state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), nowMs);
         state.apply(
                 new ReconcileCommand.ResolveUnknown(1, "", Break.Resolution.WRITE_OFF, "n", direction, "", 0), nowMs);
@@ -418,7 +418,7 @@ class MatchingTest {
     @ValueSource(booleans = {true, false})
     void aRowThatRelease03ReadIsPairedThoughItNamesNoGateway(boolean isResolvedFirst) {
         var row = new Movement("op", Movement.Type.UNKNOWN, "USD", 5, "", "odd");
-        var found = new Difference(Difference.Cause.UNKNOWN_ROW, row, null, "", "", "");
+        var found = new Difference(Difference.Cause.UNKNOWN_ROW, row, null, "", "", "", GatewayNumber.BY_HASH);
         state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), nowMs);
         upgrade();
         List<ReconcileCommand> both = List.of(

@@ -34,6 +34,7 @@ import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Ownership;
@@ -58,7 +59,7 @@ class MendingTest {
         tell("won1", Movement.Type.CHARGEBACK_REVERSAL);
         Movement refused = tell("won2", Movement.Type.CHARGEBACK_REVERSAL);
         String reference = REFERENCES.reference(CAPTURE);
-        var row = new Difference(Difference.Cause.MISSING_IN_LEDGER, refused, null, reference, "c", "a");
+        var row = new Difference(Difference.Cause.MISSING_IN_LEDGER, refused, null, reference, "c", "a", GatewayNumber.BY_HASH);
         state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(row), new byte[0]), 1);
         if (how != Break.Resolution.OPEN) {
             state.breaks()

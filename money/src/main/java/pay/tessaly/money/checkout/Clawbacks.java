@@ -15,6 +15,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -53,7 +54,7 @@ public final class Clawbacks {
             Kind kind, String checkout, String seller, String capture, String operation, long amount, String refund) {}
 
     /** @param amount what the shopper got back beyond their due. If it is negative, they are owed money */
-    public record Excess(Fact cause, String currency, long amount) {}
+    public record Excess(Fact cause, String currency, long amount, GatewayNumber gateway) {}
 
     /**
      * A break's id leads to the shard that opened it. If the break is from release 0.2, that shard's copy may be another leg's by now.
@@ -233,7 +234,7 @@ public final class Clawbacks {
     private void reverseAgain(Checkout checkout, Step reversal, Fact fact, Context context) {
         String currency = checkout.order().currency();
         var ref = new OperationRef(OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt());
-        shard.declines().save(new Decline(ref, fact.operation, currency, fact.amount), Declines.Row.MATCHED_HERE);
+        shard.declines().saveToBeMatched(new Decline(ref, fact.operation, currency, fact.amount), checkout.gateway());
         reversal.waive();
         Split amount = Split.whole(fact.amount);
         context.post(
@@ -514,7 +515,7 @@ public final class Clawbacks {
                     : (balance.reversalReturned > 0 ? Kind.REFUND_FAILURE : Kind.CHARGEBACK_REVERSAL);
             Fact cause = new Fact(
                     kind, checkout.key(), sold.seller(), balance.capture, balance.operation, Math.abs(amount), "");
-            return new Excess(cause, checkout.order().currency(), amount);
+            return new Excess(cause, checkout.order().currency(), amount, checkout.gateway());
         }
 
         private void post(long change, EntryKind ifMore, EntryKind ifLess) {

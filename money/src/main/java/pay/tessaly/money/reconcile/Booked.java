@@ -49,10 +49,6 @@ public record Booked(
                 gateway);
     }
 
-    public Booked(Movement movement, String checkout, String seller) {
-        this(movement, checkout, seller, GatewayNumber.BY_HASH);
-    }
-
     public Movement movement() {
         return new Movement(operation.toString(), type, currency, amount, parent, detail);
     }
@@ -113,7 +109,8 @@ public record Booked(
                                     reversal.amount(),
                                     ""),
                             reversal.ref().owner(),
-                            reversal.ref().part()));
+                            reversal.ref().part(),
+ saved.gateway()));
                 }
             }
             default -> {}

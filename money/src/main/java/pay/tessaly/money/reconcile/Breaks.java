@@ -205,7 +205,8 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
                 null,
                 "",
                 cause.checkout(),
-                cause.seller());
+                cause.seller(),
+                excess.gateway());
     }
 
     /** An unknown row as an operator understands it, or null if its break can't be resolved so. */

@@ -16,7 +16,7 @@ import pay.tessaly.money.saga.Origin;
  * How the two records of one operation differ. A side that lacks the operation is null, and what isn't known is empty.
  *
  * @param reference the one in the gateway's row
- * @param gateway whose feed had the row, as far as the owner decides that
+ * @param gateway whose clearing account it concerns: that of the row, or else that of the payment
  */
 public record Difference(
         Cause cause,
@@ -27,16 +27,6 @@ public record Difference(
         String seller,
         GatewayNumber gateway)
         implements Encodable {
-    public Difference(
-            Cause cause,
-            @Nullable Movement atGateway,
-            @Nullable Movement inLedger,
-            String reference,
-            String checkout,
-            String seller) {
-        this(cause, atGateway, inLedger, reference, checkout, seller, GatewayNumber.BY_HASH);
-    }
-
     public enum Cause {
         MISSING_IN_LEDGER,
         MISSING_AT_GATEWAY,
@@ -120,7 +110,7 @@ public record Difference(
 
     /** The record that would complete a row that has none. */
     Difference recordOnly() {
-        return new Difference(Cause.MISSING_AT_GATEWAY, null, either(), "", checkout, seller);
+        return new Difference(Cause.MISSING_AT_GATEWAY, null, either(), "", checkout, seller, gateway);
     }
 
     Difference withRow(Movement row) {

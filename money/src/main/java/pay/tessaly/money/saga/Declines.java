@@ -26,10 +26,11 @@ public final class Declines {
         static final List<Row> ALL = List.of(values());
     }
 
-    public record Saved(Decline decline, Row row) implements Encodable {
+    /** @param gateway in whose feed the row is. It is kept only for {@link Row#MATCHED_HERE} */
+    public record Saved(Decline decline, Row row, GatewayNumber gateway) implements Encodable {
         @Override
         public void write(Encoder out) {
-            decline.ref().write(out);
+            decline.ref().write(Origin.UNKNOWN.at(gateway).writeIfKnown(out));
             out.text(decline.operation())
                     .text(decline.currency())
                     .number(decline.amount())
@@ -37,7 +38,8 @@ public final class Declines {
         }
 
         public static Saved read(Decoder in) {
-            return new Saved(new Decline(OperationRef.read(in), in.text(), in.text(), in.number()), in.choice(Row.ALL));
+            GatewayNumber gateway = Origin.readIfKnown(in).gateway();
+            return new Saved(new Decline(OperationRef.read(in), in.text(), in.text(), in.number()), in.choice(Row.ALL), gateway);
         }
     }
 
@@ -89,8 +91,16 @@ public final class Declines {
     }
 
     public void save(Decline decline, Row row) {
+        save(decline, row, GatewayNumber.BY_HASH);
+    }
+
+    public void saveToBeMatched(Decline decline, GatewayNumber gateway) {
+        save(decline, Row.MATCHED_HERE, gateway);
+    }
+
+    private void save(Decline decline, Row row, GatewayNumber gateway) {
         String key = key(decline.ref().owner(), decline.operation(), decline.currency(), decline.amount());
-        history.append(Stored.DECLINE, key, new Saved(decline, row));
+        history.append(Stored.DECLINE, key, new Saved(decline, row, gateway));
     }
 
     public boolean contains(String owner, String operation, String currency, long amount) {

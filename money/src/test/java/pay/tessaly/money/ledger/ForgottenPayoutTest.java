@@ -15,6 +15,7 @@ import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Sums;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -75,7 +76,7 @@ class ForgottenPayoutTest {
     }
 
     private void forget(String id, Movement row) {
-        Difference found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "x:p:s:" + id + ":1", "", "s");
+        Difference found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "x:p:s:" + id + ":1", "", "s", GatewayNumber.BY_HASH);
         desk.reconciliation()
                 .apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), desk.nowMs);
     }

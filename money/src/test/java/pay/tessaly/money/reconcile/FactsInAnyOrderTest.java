@@ -20,6 +20,7 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Movement.Type;
 import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
@@ -209,7 +210,7 @@ class FactsInAnyOrderTest {
                 matched.add("USD", row.net());
             } else {
                 String seller = ref.kind() == Kind.REFUND ? "" : ref.part();
-                found.add(new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "", "c", seller));
+                found.add(new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "", "c", seller, GatewayNumber.BY_HASH));
             }
             shop.reconcile(new ReconcileCommand.Advance(0, matched, found, new byte[0]));
             return true;

@@ -3,6 +3,7 @@ package pay.tessaly.money.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.FeatureLevel;
@@ -10,6 +11,7 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
@@ -44,7 +46,7 @@ class FailedPayoutTest {
                 case "return" -> state.apply(fact("back", Movement.Type.PAYOUT_RETURN, 100), desk.nowMs);
                 default -> {
                     var row = new Movement("po", Movement.Type.PAYOUT, "USD", 300, "");
-                    var found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "t:p:s:p:1", "", "s");
+                    var found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "t:p:s:p:1", "", "s", GatewayNumber.BY_HASH);
                     state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), desk.nowMs);
                 }
             }
@@ -55,6 +57,21 @@ class FailedPayoutTest {
         assertThat(state.lateFacts(0, 10))
                 .filteredOn(fact -> fact.booked().movement().type().isFailure())
                 .hasSize(1);
+    }
+
+    @Test
+    void whatCameBackTwiceIsABreakAtThePayoutsGateway() {
+        GatewayNumber second = GatewayNumber.of(2);
+        desk.ledger().upgrade(FeatureLevel.LATEST);
+        Reconciliation state = desk.reconciliation();
+        desk.sell("s", "USD", "c", Split.whole(1000));
+        desk.apply(new LedgerCommand.PayOut("s", "p", "USD", 300).at(second));
+        desk.apply(new LedgerCommand.Settle(new Outcome(REF, Outcome.Result.SUCCEEDED, "po")));
+
+        state.apply(fact("back", Movement.Type.PAYOUT_RETURN, 100), desk.nowMs);
+        state.apply(fact("po", Movement.Type.PAYOUT_FAILURE, 300), desk.nowMs);
+
+        assertThat(state.breaks().list(0, true, 10)).map(found -> found.difference().gateway()).containsExactly(second);
     }
 
     private static ReconcileCommand fact(String id, Movement.Type type, long amount) {

@@ -158,8 +158,8 @@ public final class Discrepancies implements Scenario {
             long elapsedMs = time.nowMs() - startMs;
             JsonNode status = world.client().get("/v1/reconciliation");
             // A new leader sums the feed again, from the last position that was saved.
-            boolean isSummed = status.at("/feeds/0/balances_up_to").asLong(Long.MAX_VALUE)
-                    >= status.at("/feeds/0/position").asLong();
+            boolean isSummed = feedIn(status).path("balances_up_to").asLong(Long.MAX_VALUE)
+                    >= feedIn(status).path("position").asLong();
             if (status.path("at_rest").asBoolean()
                     && isSummed
                     && status.path("lag_ms").asLong(Long.MAX_VALUE) < elapsedMs) {
@@ -183,9 +183,13 @@ public final class Discrepancies implements Scenario {
                         TreeMap::new));
     }
 
+    private JsonNode feedIn(JsonNode status) {
+        return status.path("feeds").path(world.gateways().indexOf(world.gateway()));
+    }
+
     private void checkPosition(JsonNode status) {
         Map<String, Long> shown = new TreeMap<>();
-        status.at("/feeds/0/balances")
+        feedIn(status).path("balances")
                 .forEach(each -> shown.put(
                         each.path("currency").asString(), each.path("amount").asLong()));
         Map<String, Long> feed = feedTotals();

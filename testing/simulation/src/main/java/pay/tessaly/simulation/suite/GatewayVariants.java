@@ -5,8 +5,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.simulation.finance.IdleGateway;
 import pay.tessaly.simulation.reconcile.CarelessFeed;
 import pay.tessaly.simulation.reconcile.EmptiedFeed;
 import pay.tessaly.simulation.suite.Suites.Listed;
@@ -26,6 +28,8 @@ final class GatewayVariants {
     private static final Map<String, Integer> LONG_IDS =
             Map.of("faults", 8, "reconcile", 4, "restore", 2, "lost-history", 1);
 
+    private static final Map<String, Integer> SECOND = Map.of("reconcile", 6, "carts", 1, "legs", 1, "lost-history", 1);
+
     private GatewayVariants() {}
 
     static Stream<Listed> of(List<Listed> plain) {
@@ -33,7 +37,8 @@ final class GatewayVariants {
                         variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
                         variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
-                        variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve))
+                        variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve),
+                        variants(plain, SECOND, GatewayVariants::atSecondGateway))
                 .flatMap(Function.identity());
     }
 
@@ -45,11 +50,19 @@ final class GatewayVariants {
         world.gateway().control("PUT", "/sim/ids", "{\"length\": 255}");
     }
 
+    private static Suite atSecondGateway(Suite suite) {
+        return suite.variant("second-gateway-", World::addGatewayInFront).after(IdleGateway::new);
+    }
+
     private static Stream<Listed> variants(
             List<Listed> plain, String prefix, Map<String, Integer> seeds, Consumer<World> setUp) {
+        return variants(plain, seeds, suite -> suite.variant(prefix, setUp));
+    }
+
+    private static Stream<Listed> variants(List<Listed> plain, Map<String, Integer> seeds, UnaryOperator<Suite> change) {
         return plain.stream()
                 .map(Listed::suite)
                 .filter(suite -> seeds.containsKey(suite.name()))
-                .map(suite -> new Listed(suite.variant(prefix, setUp), seeds.getOrDefault(suite.name(), 0)));
+                .map(suite -> new Listed(change.apply(suite), seeds.getOrDefault(suite.name(), 0)));
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.RetriesPauseAndEnd;
@@ -55,6 +56,11 @@ public record Suite(
     /** The same run in a world that is set up differently. */
     Suite variant(String prefix, Consumer<World> setUp) {
         return new Suite(prefix + name, shape, scenarios, foundedAt, beforeFounding.andThen(setUp));
+    }
+
+    /** The same run with one more scenario, which starts before the others. */
+    Suite after(Function<World, Scenario> first) {
+        return new Suite(name, shape, world -> Stream.concat(Stream.of(first.apply(world)), scenarios.apply(world).stream()).toList(), foundedAt, beforeFounding);
     }
 
     public Result run(long seed, @Nullable Consumer<String> trace) {

@@ -186,7 +186,7 @@ public final class Machine {
                 .toList();
         return world.gateways().size() == 1
                 ? ClusterSettings.NONE
-                : new GatewaySettings(addresses, world.shape().keyTtlMs(), false);
+                : new GatewaySettings(addresses, world.shape().keyTtlMs(), world.hasNewAccounts());
     }
 
     private ServerConfig config(LossConsent consent) {

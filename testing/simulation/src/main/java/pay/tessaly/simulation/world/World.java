@@ -36,6 +36,7 @@ public final class World {
     private final Shape shape;
     private final Wires wires;
     private final List<CardGateway> gateways = new ArrayList<>();
+    private final CardGateway gateway;
     private final MemoryStore store;
     private final MemoryStore otherStore;
     private final Client client;
@@ -45,6 +46,7 @@ public final class World {
     private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
     private final FeatureLevel build;
     private boolean healed;
+    private boolean hasNewAccounts;
     private @Nullable GatewayProfile gatewayProfile;
     private int foundingGateways = 1;
     private int keyHashBits = NodeConfig.KEY_HASH_BITS;
@@ -59,7 +61,8 @@ public final class World {
         this.time = time;
         this.shape = shape;
         wires = new Wires(time);
-        gateways.add(new CardGateway(this));
+        gateway = new CardGateway(this);
+        gateways.add(gateway);
         store = new MemoryStore(time);
         otherStore = new MemoryStore(time);
         client = new Client(this);
@@ -242,9 +245,9 @@ public final class World {
         return wires;
     }
 
-    /** The first, which is the only one that the usual checks and faults know of. */
+    /** The only one that the usual checks and faults know of. */
     public CardGateway gateway() {
-        return gateways.getFirst();
+        return gateway;
     }
 
     public List<CardGateway> gateways() {
@@ -255,6 +258,21 @@ public final class World {
     public void addGateway() {
         foundingGateways++;
         gateways.add(new CardGateway(this));
+    }
+
+    /** Only before the founding. It comes before {@link #gateway} in the nodes' flags. */
+    public void addGatewayInFront() {
+        foundingGateways++;
+        gateways.addFirst(new CardGateway(this));
+    }
+
+    /** For data that another world has stored. Its nodes take these gateways for their own, as those of {@code tpay up} do. */
+    public void acceptNewAccounts() {
+        hasNewAccounts = true;
+    }
+
+    boolean hasNewAccounts() {
+        return hasNewAccounts;
     }
 
     /** One that no node's flag names, for a scenario to add. It comes after all that do. */
