@@ -46,7 +46,11 @@ class EventTest {
     }
 
     private static Event.View view(String checkout, Map<String, String> settings) {
-        var booked = new Booked(new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"), checkout, "s", GatewayNumber.BY_HASH);
+        var booked = new Booked(
+                new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"),
+                checkout,
+                "s",
+                GatewayNumber.BY_HASH);
         byte[] fact = new LateFact(1, 0, 1, booked, 0, "", false).toBytes();
         return new Event(Stored.LATE_FACT, "!late@" + checkout + ":op", fact)
                 .view(event -> new Event.View("chargeback.booked", event.key(), 1, _ -> {}), settings);

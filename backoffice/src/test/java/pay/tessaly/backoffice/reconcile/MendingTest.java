@@ -59,7 +59,8 @@ class MendingTest {
         tell("won1", Movement.Type.CHARGEBACK_REVERSAL);
         Movement refused = tell("won2", Movement.Type.CHARGEBACK_REVERSAL);
         String reference = REFERENCES.reference(CAPTURE);
-        var row = new Difference(Difference.Cause.MISSING_IN_LEDGER, refused, null, reference, "c", "a", GatewayNumber.BY_HASH);
+        var row = new Difference(
+                Difference.Cause.MISSING_IN_LEDGER, refused, null, reference, "c", "a", GatewayNumber.BY_HASH);
         state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(row), new byte[0]), 1);
         if (how != Break.Resolution.OPEN) {
             state.breaks()

@@ -14,7 +14,6 @@ import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Decline;
-import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;

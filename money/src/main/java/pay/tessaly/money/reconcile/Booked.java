@@ -110,7 +110,7 @@ public record Booked(
                                     ""),
                             reversal.ref().owner(),
                             reversal.ref().part(),
- saved.gateway()));
+                            saved.gateway()));
                 }
             }
             default -> {}

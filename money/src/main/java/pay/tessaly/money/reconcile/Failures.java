@@ -58,7 +58,8 @@ record Failures(Reconciliation state) implements Declines.Booker {
                 || state.breaks().lackingRecord(row.failedOperation(), "") != null) {
             return found;
         }
-        return new Difference(Difference.Cause.UNKNOWN_ROW, asUnknown(row), null, found.reference(), "", "", found.gateway());
+        return new Difference(
+                Difference.Cause.UNKNOWN_ROW, asUnknown(row), null, found.reference(), "", "", found.gateway());
     }
 
     /** The row as one that moves nothing. */

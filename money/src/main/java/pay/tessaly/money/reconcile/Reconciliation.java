@@ -303,7 +303,10 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
             Movement part = new Movement(fact.id(), fact.type(), fact.currency(), excess, fact.parent());
             Difference.Cause cause = fact.net() < 0 ? Difference.Cause.OVER_REFUNDED : Difference.Cause.DUPLICATE;
             // The totals get the whole fact, so the excess isn't counted apart.
-            breaks.add(new Difference(cause, part, null, "", checkoutOf(parent), seller, books.gatewayOf(parent)), new Sums(), nowMs);
+            breaks.add(
+                    new Difference(cause, part, null, "", checkoutOf(parent), seller, books.gatewayOf(parent)),
+                    new Sums(),
+                    nowMs);
         }
     }
 
@@ -377,7 +380,13 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         } else {
             raise(
                     new Difference(
-                            Difference.Cause.MISSING_AT_GATEWAY, null, failure, "", row.checkout(), row.seller(), row.gateway()),
+                            Difference.Cause.MISSING_AT_GATEWAY,
+                            null,
+                            failure,
+                            "",
+                            row.checkout(),
+                            row.seller(),
+                            row.gateway()),
                     nowMs);
         }
     }

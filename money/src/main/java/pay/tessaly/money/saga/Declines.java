@@ -39,7 +39,8 @@ public final class Declines {
 
         public static Saved read(Decoder in) {
             GatewayNumber gateway = Origin.readIfKnown(in).gateway();
-            return new Saved(new Decline(OperationRef.read(in), in.text(), in.text(), in.number()), in.choice(Row.ALL), gateway);
+            return new Saved(
+                    new Decline(OperationRef.read(in), in.text(), in.text(), in.number()), in.choice(Row.ALL), gateway);
         }
     }
 

@@ -76,7 +76,8 @@ class ForgottenPayoutTest {
     }
 
     private void forget(String id, Movement row) {
-        Difference found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "x:p:s:" + id + ":1", "", "s", GatewayNumber.BY_HASH);
+        Difference found = new Difference(
+                Difference.Cause.MISSING_IN_LEDGER, row, null, "x:p:s:" + id + ":1", "", "s", GatewayNumber.BY_HASH);
         desk.reconciliation()
                 .apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), desk.nowMs);
     }

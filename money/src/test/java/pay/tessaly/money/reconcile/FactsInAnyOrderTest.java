@@ -210,7 +210,8 @@ class FactsInAnyOrderTest {
                 matched.add("USD", row.net());
             } else {
                 String seller = ref.kind() == Kind.REFUND ? "" : ref.part();
-                found.add(new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "", "c", seller, GatewayNumber.BY_HASH));
+                found.add(new Difference(
+                        Difference.Cause.MISSING_IN_LEDGER, row, null, "", "c", seller, GatewayNumber.BY_HASH));
             }
             shop.reconcile(new ReconcileCommand.Advance(0, matched, found, new byte[0]));
             return true;

@@ -46,7 +46,8 @@ class FailedPayoutTest {
                 case "return" -> state.apply(fact("back", Movement.Type.PAYOUT_RETURN, 100), desk.nowMs);
                 default -> {
                     var row = new Movement("po", Movement.Type.PAYOUT, "USD", 300, "");
-                    var found = new Difference(Difference.Cause.MISSING_IN_LEDGER, row, null, "t:p:s:p:1", "", "s", GatewayNumber.BY_HASH);
+                    var found = new Difference(
+                            Difference.Cause.MISSING_IN_LEDGER, row, null, "t:p:s:p:1", "", "s", GatewayNumber.BY_HASH);
                     state.apply(new ReconcileCommand.Advance(0, new Sums(), List.of(found), new byte[0]), desk.nowMs);
                 }
             }
@@ -71,7 +72,9 @@ class FailedPayoutTest {
         state.apply(fact("back", Movement.Type.PAYOUT_RETURN, 100), desk.nowMs);
         state.apply(fact("po", Movement.Type.PAYOUT_FAILURE, 300), desk.nowMs);
 
-        assertThat(state.breaks().list(0, true, 10)).map(found -> found.difference().gateway()).containsExactly(second);
+        assertThat(state.breaks().list(0, true, 10))
+                .map(found -> found.difference().gateway())
+                .containsExactly(second);
     }
 
     private static ReconcileCommand fact(String id, Movement.Type type, long amount) {

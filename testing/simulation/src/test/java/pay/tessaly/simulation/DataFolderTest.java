@@ -3,28 +3,22 @@ package pay.tessaly.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Machine;
-import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 
-/** Starts a cluster on the data folders that each release wrote. Indexes aren't kept, so they are rebuilt. */
+/** Starts a cluster on the data folders that each release wrote. Those before 0.5 lack their indexes, which are rebuilt. */
 class DataFolderTest {
     private static final Path RELEASES = Path.of("src/test/resources/data-folders");
     private static final Shape SHAPE = new Shape(3, 0, 1, 2, 2, 600, 86_400_000, 0);
@@ -36,9 +30,7 @@ class DataFolderTest {
     private static final String PLAIN_SALE = SALE.formatted("tok", "automatic");
 
     static List<Path> releases() throws IOException {
-        try (Stream<Path> files = Files.list(RELEASES)) {
-            return files.sorted().toList();
-        }
+        return StoredFiles.releasesIn(RELEASES);
     }
 
     @ParameterizedTest
@@ -153,24 +145,9 @@ class DataFolderTest {
         }
         world.time().passMs(100);
         world.machines().forEach(Machine::kill);
-        save(world, RELEASES.resolve(System.getProperty("release") + ".zip"));
-    }
-
-    private static void save(World world, Path release) throws IOException {
-        try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(release))) {
-            for (Machine machine : world.machines()) {
-                List<String> names = new ArrayList<>(List.of("node", "log", "log-summary", "shards"));
-                while (!names.isEmpty()) {
-                    String name = names.removeFirst();
-                    machine.disk().list(name).forEach(child -> names.add(name + '/' + child));
-                    byte[] content = machine.disk().read(name);
-                    if (content != null) {
-                        zip.putNextEntry(new ZipEntry(machine.name() + '/' + name));
-                        zip.write(content);
-                    }
-                }
-            }
-        }
+        StoredFiles stored = new StoredFiles();
+        stored.addDataFolders(world);
+        stored.writeInto(RELEASES);
     }
 
     /** The gateway is a new one, and stays out of reach. No request of the open checkouts had reached the old one. */
@@ -178,19 +155,7 @@ class DataFolderTest {
         World world = new World(new Timeline(2, null), SHAPE);
         world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
         world.time().passMs(60_000);
-        for (int node = 0; node < SHAPE.nodes(); node++) {
-            world.addMachine().replaceDisk(MemoryDisk.spare(world.time()));
-        }
-        try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(release))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                String[] nodeAndFile = entry.getName().split("/", 2);
-                world.machine(nodeAndFile[0]).disk().replace(nodeAndFile[1], zip.readAllBytes());
-            }
-        }
-        world.machines().forEach(Machine::start);
-        assertThat(world.time().passUntil(world::isReady, 60_000))
-                .as("ready: %s", world)
-                .isTrue();
+        StoredFiles.read(release).startOnDataFolders(world);
         return world;
     }
 

@@ -189,7 +189,8 @@ public final class Discrepancies implements Scenario {
 
     private void checkPosition(JsonNode status) {
         Map<String, Long> shown = new TreeMap<>();
-        feedIn(status).path("balances")
+        feedIn(status)
+                .path("balances")
                 .forEach(each -> shown.put(
                         each.path("currency").asString(), each.path("amount").asLong()));
         Map<String, Long> feed = feedTotals();

@@ -60,7 +60,13 @@ public record Suite(
 
     /** The same run with one more scenario, which starts before the others. */
     Suite after(Function<World, Scenario> first) {
-        return new Suite(name, shape, world -> Stream.concat(Stream.of(first.apply(world)), scenarios.apply(world).stream()).toList(), foundedAt, beforeFounding);
+        return new Suite(
+                name,
+                shape,
+                world -> Stream.concat(Stream.of(first.apply(world)), scenarios.apply(world).stream())
+                        .toList(),
+                foundedAt,
+                beforeFounding);
     }
 
     public Result run(long seed, @Nullable Consumer<String> trace) {

@@ -4,19 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.engine.backup.Manifest;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.StoredFiles;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
-import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
@@ -53,6 +50,25 @@ class ReleasedBackupTest {
         assertThat(payable("flo")).isEqualTo(900);
     }
 
+    /** It also has metadata, a refund's reason, an adjustment, a payout hold and a chargeback. */
+    @Test
+    void thatOfRelease040() throws IOException {
+        restore("0.4.0");
+        assertThat(client.get("/v1/search/checkouts?shopper=teller").findValuesAsString("id"))
+                .containsExactly("told");
+        assertThat(client.get("/v1/checkouts/told").at("/metadata/cart").asString())
+                .isEqualTo("7");
+        assertThat(client.get("/v1/checkouts/told/refunds/r")
+                        .path("refund_reason")
+                        .asString())
+                .isEqualTo("late");
+        assertThat(status("/v1/sellers/cy/payout-holds/h")).isEqualTo("active");
+        assertThat(payable("cy")).isEqualTo(600 - 100 + 5);
+        assertThat(client.get("/v1/late-facts").findValuesAsString("seller")).containsExactly("di");
+        assertThat(payable("di")).isZero();
+        assertWholeAndGoingOn("uV4tGA4AAsEIywXqh4TW3qWaAw", "Ph3BFg4AAvYIgAbqh4TW3qWaAw");
+    }
+
     private void assertWholeAndGoingOn(String cursorAtBackup, String cursorAfterBackup) {
         for (int number = 0; number < 10; number++) {
             assertThat(status("/v1/checkouts/done-" + number)).isEqualTo("completed");
@@ -76,21 +92,17 @@ class ReleasedBackupTest {
         assertThat(steps.verify()).isEqualTo("passed");
     }
 
-    /** A cluster is founded first only to give the machines their names and addresses. */
     private void restore(String release) throws IOException {
+        Path stored = Path.of("src/test/resources/backups", release + ".zip");
+        restore(world, StoredFiles.read(stored).disk("latest", world.time()));
+    }
+
+    /** A cluster is founded first only to give the machines their names and addresses. */
+    static void restore(World world, Disk backup) {
         world.found();
         world.gateway().setWeather(Weather.INSTANT);
         Placement members = world.placement().orElseThrow();
         world.machines().forEach(Machine::kill);
-        Disk backup = MemoryDisk.spare(world.time());
-        Path stored = Path.of("src/test/resources/backups", release + ".zip");
-        try (var zip = new ZipInputStream(Files.newInputStream(stored))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                if (!entry.isDirectory()) {
-                    backup.replace(entry.getName().replace("latest/", ""), zip.readAllBytes());
-                }
-            }
-        }
         new RestoreSteps(world)
                 .start(Manifest.read(requireNonNull(Format.BACKUP.read(backup, "manifest"))), backup, members);
     }

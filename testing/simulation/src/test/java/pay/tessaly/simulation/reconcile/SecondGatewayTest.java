@@ -51,8 +51,10 @@ class SecondGatewayTest {
 
     private void assertAllIsThere() {
         assertThat(breaks("gateway_name")).allMatch("b"::equals);
-        assertThat(world.client().get("/v1/journal").findValuesAsString("gateway")).containsOnly("b");
-        assertThat(world.client().get("/v1/late-facts").findValuesAsString("gateway")).containsOnly("b");
+        assertThat(world.client().get("/v1/journal").findValuesAsString("gateway"))
+                .containsOnly("b");
+        assertThat(world.client().get("/v1/late-facts").findValuesAsString("gateway"))
+                .containsOnly("b");
     }
 
     private List<String> breaks(String field) {
@@ -81,7 +83,10 @@ class SecondGatewayTest {
     }
 
     private void put(String path, String json) {
-        assertThat(world.client().await("PUT", "/v1/" + path, json.replace('\'', '"')).status()).isEqualTo(200);
+        assertThat(world.client()
+                        .await("PUT", "/v1/" + path, json.replace('\'', '"'))
+                        .status())
+                .isEqualTo(200);
         world.time().passMs(2000);
     }
 }

@@ -1,0 +1,155 @@
+package pay.tessaly.simulation.backup;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import pay.tessaly.simulation.StoredFiles;
+import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Brings back each release's {@link ClusterRecording} in three ways, and requires the answers that it gave. The gateways are new
+ * ones, so what is then done to old orders needs no card.
+ */
+class ReleasedClusterTest {
+    private static final Path RELEASES = Path.of("src/test/resources/clusters");
+
+    private final World world = newWorld(2);
+
+    private static World newWorld(long seed) {
+        World made = new World(new Timeline(seed, null), new Shape(3, 0, 1, 2, 2, 6000, 86_400_000, 0));
+        made.addSpareGateway();
+        return made;
+    }
+
+    static List<Path> releases() throws IOException {
+        return StoredFiles.releasesIn(RELEASES);
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void startsOnTheDataFoldersOf(Path release) throws IOException {
+        StoredFiles stored = open(release);
+        world.store().objects().putAll(stored.in("archive"));
+        stored.startOnDataFolders(world);
+
+        assertSameAnswers(stored);
+        assertKeysAndEvictionAreKept();
+        assertGoesOn();
+    }
+
+    @ParameterizedTest
+    @MethodSource("releases")
+    void takesOverTheArchiveOf(Path release) throws IOException {
+        StoredFiles stored = open(release);
+        world.store().objects().putAll(stored.in("archive"));
+        new ArchiveOperator(world).loseAllAndRestore();
+
+        assertSameAnswers(stored);
+        assertKeysAndEvictionAreKept();
+        assertGoesOn();
+    }
+
+    /** The store is empty, since a backup has the evicted history too. */
+    @ParameterizedTest
+    @MethodSource("releases")
+    void restoresTheBackupOf(Path release) throws IOException {
+        StoredFiles stored = open(release);
+        ReleasedBackupTest.restore(world, stored.disk("backup", world.time()));
+        assertSameAnswers(stored);
+
+        RestoreSteps steps = new RestoreSteps(world);
+        steps.promote();
+        steps.nameGateways("gateway-1", "b");
+        steps.resume("{}");
+        assertGoesOn();
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "release", matches = ".+")
+    void write() throws IOException {
+        ClusterRecording.of(newWorld(1)).writeInto(RELEASES);
+    }
+
+    /** It also moves the clocks past the recording's end. */
+    private StoredFiles open(Path release) throws IOException {
+        world.acceptNewAccounts();
+        world.time().passMs(240_000);
+        return StoredFiles.read(release);
+    }
+
+    private void assertSameAnswers(StoredFiles stored) {
+        JsonNode answers =
+                JsonMapper.shared().readTree(requireNonNull(stored.in("api").get("answers.json")));
+        assertThat(answers).isNotEmpty();
+        assertThat(answers.valueStream().flatMap(answer -> {
+                    String path = answer.path("path").asString();
+                    return differences(
+                            path + ' ', answer.path("body"), world.client().get(path));
+                }))
+                .isEmpty();
+    }
+
+    /** A later release may add fields, and a feed may go on. */
+    private static Stream<String> differences(String where, JsonNode old, JsonNode now) {
+        if (old.isObject()) {
+            return old.propertyNames().stream()
+                    .filter(name -> !name.equals("next") && !name.equals("more"))
+                    .flatMap(name -> differences(where + '/' + name, old.path(name), now.path(name)));
+        }
+        if (old.isArray() && now.isArray() && old.size() == now.size()) {
+            return IntStream.range(0, old.size())
+                    .boxed()
+                    .flatMap(index -> differences(where + '/' + index, old.path(index), now.path(index)));
+        }
+        return old.equals(now) ? Stream.empty() : Stream.of(where + " was " + old + ", and is " + now);
+    }
+
+    private void assertKeysAndEvictionAreKept() {
+        assertThat(world.client()
+                        .get("/v1/keys")
+                        .findPath("max_amount")
+                        .path("USD")
+                        .asLong())
+                .isEqualTo(500);
+        assertThat(world.store().rangesRead()).isPositive();
+    }
+
+    private void assertGoesOn() {
+        assertThat(call("PUT", "checkouts/evicted-cart", ClusterRecording.CART).text("status"))
+                .isEqualTo("completed");
+        assertThat(call("POST", "checkouts/cardless/legs/hal/capture?wait=5", "")
+                        .status())
+                .isEqualTo(200);
+        call("PUT", "checkouts/cardless/refunds/r?wait=5", "{'seller': 'gus', 'amount': 50}");
+        call("POST", "checkouts/evicted-cart/legs/flo/release", "");
+
+        assertThat(Stream.of("hal", "gus", "flo"))
+                .map(seller -> call("GET", "accounts/seller:" + seller + ":payable?currency=USD", "")
+                        .number("balance"))
+                .containsExactly(200L, 250L, 700L);
+        assertThat(world.gateways()).allMatch(gateway -> gateway.operations().isEmpty());
+        assertThat(call("PUT", "checkouts/new?wait=5", ClusterRecording.CART))
+                .extracting(reply -> reply.text("status"), reply -> reply.text("gateway"))
+                .containsExactly("completed", "b");
+        assertThat(new RestoreSteps(world).verify()).isEqualTo("passed");
+    }
+
+    private Reply call(String method, String path, String json) {
+        return ClusterRecording.require(world, method, path, json);
+    }
+}
