@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options with their numbers, the choice, and what failed. An entry tells of the
-code of its day. [The manual](../README.md#documents) describes the present, and [Architecture](../docs/architecture.md) is the place to start.
+code of its day. [The manual](../docs/README.md) describes the present, and [Architecture](../docs/internals/architecture.md) is the place to start.
 
 ## Money
 
@@ -27,7 +27,7 @@ code of its day. [The manual](../README.md#documents) describes the present, and
 
 | Subject | Entries |
 | --- | --- |
-| Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [the figures of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md) |
+| Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [separate machines](separate-machines.md), [the figures of 0.3.0 and 0.4.0](figures-0.3.0.md), [those of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md) |
 | The first four changes | [The collector](collector.md), [log segments](log-segments.md), [batching](batching.md), [thread hops](thread-hops.md) |
 | The hot path | [Capacity against 0.4.0](capacity.md), [checkouts as views](checkout-views.md), [calls and rounds](calls-and-rounds.md), [the ledger on bytes](ledger-on-bytes.md) |
 | The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [reactors and shards](reactors-and-shards.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md), [the tick](tick.md) |
