@@ -2,7 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
+import pay.tessaly.base.BigEndian;
 import java.util.Arrays;
 import pay.tessaly.base.Encoder;
 
@@ -25,7 +25,6 @@ final class FilterLine {
     private static final int WORDS = 7;
     private static final int BITS_PER_CHOICE = 6;
     private static final long ODD = 0xD6E8FEB86659FD93L;
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     private final long[] words = new long[WORDS];
 
@@ -49,12 +48,13 @@ final class FilterLine {
     static Verdict ask(MemorySegment filter, long line, long salt, long hash) {
         long sum = salt;
         long lacking = 0;
+        byte[] bytes = copy(filter, line);
         for (int each = 0; each < WORDS; each++) {
-            long word = word(filter, line, each);
+            long word = word(bytes, each);
             lacking |= bit(hash, each) & ~word;
             sum = mix(sum, word);
         }
-        long last = word(filter, line, WORDS);
+        long last = word(bytes, WORDS);
         if ((int) last != (int) mix(sum, last >> Integer.SIZE)) {
             return Verdict.DAMAGED;
         }
@@ -62,11 +62,18 @@ final class FilterLine {
     }
 
     static int firstPage(MemorySegment filter, long line) {
-        return (int) (word(filter, line, WORDS) >> Integer.SIZE);
+        return (int) (word(copy(filter, line), WORDS) >> Integer.SIZE);
     }
 
-    private static long word(MemorySegment filter, long line, long word) {
-        return filter.get(WORD, line * BYTES + word * Long.BYTES);
+    /** In one access, since each costs several virtual calls in a process that has segments of several kinds. */
+    private static byte[] copy(MemorySegment filter, long line) {
+        byte[] bytes = new byte[BYTES];
+        MemorySegment.copy(filter, ValueLayout.JAVA_BYTE, line * BYTES, bytes, 0, BYTES);
+        return bytes;
+    }
+
+    private static long word(byte[] line, int word) {
+        return BigEndian.getLong(line, word * Long.BYTES);
     }
 
     /** The hash's low bits choose, since its high ones have chosen the line. */
