@@ -37,6 +37,25 @@ What we got wrong on the way, all in the model:
 - **The pace as what is let in while there is room.** A cold node at 30 ms never had room, so it never learned its pace. It is now what is saved.
 - **Forgetting overload at a change of leader, and no more.** The writes behind the election started it again, and 1.4% was refused. It can't start for 3 s now. Leaders that change all the time leave only the cap of 750 ms.
 
+## Slack ends an overload
+
+One [ramp](capacity.md) refused a steady 5 to 8% while its rate rose by a third. After a take-over, half-idle nodes refused most of what a saturated load generator sent.
+An overload ended only when refusals fell under 5%, and patience came back only when they fell under 1.25%. But without patience, every stall or burst brings refusals, so the state fed itself.
+
+The missing fact was that the queue drains in between. Now 100 ms with a half-empty queue and no refusal end the overload, and such time earns patience as fast as it passes. A gap in the clients' requests also counts as a silence.
+These figures are the model's, for a node that saves 11,000 a second. It was offered 22,000 for 10 s and then 7,000, and refused clients tried once more.
+
+| What follows the overload | Before | Slack after 500 ms | **After 100 ms** |
+| --- | --- | --- | --- |
+| A stall of 250 ms every 1.7 s: accepted at once | 89% | 99.6% | 100% |
+| A stall of 350 ms | 73% | 89% | 100% |
+| Clients send every 300 ms: accepted a second | 2,700 | 2,700 | 6,900 |
+| Every 600 ms | 1,400 | 6,900 | 6,900 |
+| The price: the worst save p99 in twenty lasting overloads of 1.03 to 2.1 times, ms | 461 | 425 | 522 |
+
+Pauses of 150 or 250 ms at random times, about one a second, still cost 1 to 17% at 85% load, since some come back to back.
+The ramp kept no log of its stalls, so that this was its cause is inferred from the model. In a traced ramp on another machine, no rule refused early: refusals began at 20,000 a second, with all three cores full and saves taking over 300 ms.
+
 ## The nodes' own overload
 
 The first rule was the age of a shard's oldest uncommitted write: past 150 ms, its leader refuses new sagas. One signal

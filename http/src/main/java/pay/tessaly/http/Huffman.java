@@ -63,7 +63,9 @@ final class Huffman {
         int first = SHORT_CODES[window >>> 24];
         int second = SHORT_CODES[(window << (first >>> 8)) >>> 24];
         int bits = (first >>> 8) + (second >>> 8);
-        return first == 0 || second == 0 || bits > PAIR_BITS ? 0 : (bits << 16) | ((first & 0xFF) << 8) | (second & 0xFF);
+        return first == 0 || second == 0 || bits > PAIR_BITS
+                ? 0
+                : (bits << 16) | ((first & 0xFF) << 8) | (second & 0xFF);
     }
 
     static int decodedBytesMax(int codedBytes) {

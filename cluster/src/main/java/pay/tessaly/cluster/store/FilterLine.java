@@ -2,8 +2,8 @@ package pay.tessaly.cluster.store;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import pay.tessaly.base.BigEndian;
 import java.util.Arrays;
+import pay.tessaly.base.BigEndian;
 import pay.tessaly.base.Encoder;
 
 /**
