@@ -393,6 +393,8 @@ has_no_holds() { (($(gauge parked_holds) == 0)); }
 drill_take_over() {
   mkdir "$folder/archive"
   INIT_FLAGS="${INIT_FLAGS:-} --archive ${BUCKET:-$folder/archive}" found_cluster 3
+  # The repeats that pile up in the outage come to many times the sale's own calls, by which the generator would size itself.
+  load_flags=(--threads $((($(taskset -c "$TOOL_CPUS" nproc) + 1) / 2)))
   start_sale $((WARM_S + OUTAGE_S + HOLD_S)) $((WARM_S + OUTAGE_S)) 1 2 3
   at "$WARM_S"
   stop_nodes KILL 1 2 3
@@ -430,7 +432,8 @@ drill_tiering() {
   fetches=$(gauge 'history_fetches_total{result="succeeded"}')
   RAMP_S=1 WARM_S=1 start_sale "$HOLD_S" 0 1 2 3
   at "$HOLD_S"
-  echo "the second sale made $(($(gauge 'history_fetches_total{result="succeeded"}') - fetches)) fetches, after $fetches"
+  echo "the second sale's $(tr -d , <"$folder/load.log" | awk '$5 == "accepted" { sum += $6 } END { print sum }') new ids" \
+    "made $(($(gauge 'history_fetches_total{result="succeeded"}') - fetches)) fetches, after $fetches"
   report || true
   ! grep -h "has left this node's disk" "$folder"/n[0-9].log
   exit

@@ -6,7 +6,7 @@ tpay=${TPAY:-$scripts/../tpay}
 folder=$(mktemp -d)
 : >"$folder/events.txt"
 declare -A pids node_flags
-node_env=()
+node_env=() load_flags=()
 secret() { head -c 24 /dev/urandom | base64; }
 TPAY_ADMIN_KEY=$(secret) TPAY_CLUSTER_SECRET=$(secret) TPAY_GATEWAY_KEY=$(secret) TPAY_WEBHOOK_SECRET=whsec_$(secret)
 export TPAY_ADMIN_KEY TPAY_CLUSTER_SECRET TPAY_GATEWAY_KEY TPAY_WEBHOOK_SECRET
@@ -122,7 +122,7 @@ start_sale() {
 # start_load WORKLOAD NODE...
 start_load() {
   taskset -c "$TOOL_CPUS" "$tpay" load "$1" --base "$RATE" --gateway "$gateway" --url "$(urls "${@:2}")" \
-    --json "$folder/report.json" >"$folder/load.log" 2>&1 &
+    "${load_flags[@]}" --json "$folder/report.json" >"$folder/load.log" 2>&1 &
   pids[load]=$!
   until grep -qs " offered " "$folder/load.log"; do
     kill -0 "${pids[load]}" 2>/dev/null || { cat "$folder/load.log" && exit 1; }

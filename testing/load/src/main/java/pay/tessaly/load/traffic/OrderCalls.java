@@ -74,20 +74,21 @@ record OrderCalls(Stage stage, Client client, OrderHistory history) {
         private final long dueUs;
         private final Reader reader;
         private final String target;
+        private final byte[] body;
 
         Repeat(Call call, long fromUs, Reader reader) {
             this.call = call;
             this.reader = reader;
             dueUs = stage.workload().pass().dueUs(fromUs);
             target = history.order().path() + call.path;
+            body = call.body.isEmpty()
+                    ? new byte[0]
+                    : Json.MAPPER.writeValueAsString(call.body).getBytes(StandardCharsets.UTF_8);
         }
 
         void send() {
             long sentUs = stage.nowUs();
             ShownOrder known = history.shown();
-            byte[] body = call.body.isEmpty()
-                    ? new byte[0]
-                    : Json.MAPPER.writeValueAsString(call.body).getBytes(StandardCharsets.UTF_8);
             client.send(call.method, target, body, response -> answered(response, sentUs, known));
         }
 
@@ -108,6 +109,9 @@ record OrderCalls(Stage stage, Client client, OrderHistory history) {
                     next.run();
                     return;
                 }
+            } else if (response.status() == 404 && known == null && call.method.equals("GET")) {
+                // Nobody said that it was saved, and its submit has been reported as overdue.
+                return;
             } else if (!refused && Connections.isDefinite(response)) {
                 fail(response.status() == 404 ? Promise.DURABLE : Promise.PROTOCOL, response);
                 return;

@@ -148,6 +148,14 @@ class TrafficTest {
         assertThat(played.history().findings().gaps()).anyMatch(gap -> gap.contains("the rest were not read again"));
     }
 
+    @Test
+    void anOrderThatWasAlwaysRefusedIsOverdueAndNotLost() throws InterruptedException {
+        Played played = play("""
+                "duration_s": 0.5, "pass": {"final_within_s": 1}, "client": {"marketplace": {"orders_per_checkout": 1}}""",
+                request -> empty(request.method().equals("PUT") ? 429 : 404));
+        assertThat(played.history().findings().brokenPromises()).containsExactly(Promise.IN_TIME);
+    }
+
     private boolean isOrder(Request request) {
         return request.method().equals("PUT")
                 ? new String(request.body(), UTF_8).contains("metadata")
