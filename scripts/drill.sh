@@ -14,6 +14,7 @@ Drills:
   two-lost      two of 5 nodes with five replicas are killed and their disks deleted, and two new nodes take their place
   take-over     all 3 nodes are killed and their disks deleted, and the cluster is restored from its archive
   trailing      all 3 nodes are killed, and what a restore of their trailing archive would lose is noted. They then start again
+  store-outage  the folder of a waiting archive is gone for OUTAGE_S, and a node's heap is noted
   tiering       3 nodes evict 90% of a sale's checkouts. One is rebuilt, a second sale runs, and old orders are read and refunded
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
@@ -407,11 +408,31 @@ drill_take_over() {
   start_nodes 1 2 3
   for node in 1 2 3; do await "n$node is ready" is_ready "$node"; done
   note "ready"
-  "$tpay" promote --url "$(url 1)" >/dev/null
+  # It asks to be run again while a feed is still being read.
+  await "it is promoted" "$tpay" promote --url "$(url 1)" >>"$folder/restore.log"
   note "promoted"
   require_load
   # Nothing is accepted during the outage, so only the audit counts. Orders that were never answered may leave holds.
   report || jq -e '.partial_because == [] and (.broken_promises | del(.stray_hold)) == {}' "$folder/report.json" >/dev/null
+  exit
+}
+
+drill_store_outage() {
+  mkdir "$folder/archive"
+  INIT_FLAGS="${INIT_FLAGS:-} --archive $folder/archive" found_cluster 3
+  start_sale $((WARM_S + OUTAGE_S + HOLD_S)) $((WARM_S + OUTAGE_S)) 1 2 3
+  at "$WARM_S"
+  mv "$folder/archive" "$folder/away"
+  note "the store is gone"
+  for fifth in 1 2 3 4; do
+    at $((WARM_S + fifth * OUTAGE_S / 5))
+    show_memory open_checkouts
+  done
+  at $((WARM_S + OUTAGE_S))
+  mv "$folder/away" "$folder/archive"
+  note "it is back; refusals began in second $(awk -v from="$WARM_S" '$1 > from && $7 == "refused" && $8 != 0 { print $1 - from; exit }' "$folder/load.log")"
+  # Nothing is accepted during the outage, so only the audit counts.
+  report || jq -e .audit_clean "$folder/report.json" >/dev/null
   exit
 }
 

@@ -151,8 +151,7 @@ class TrafficTest {
     @Test
     void anOrderThatWasAlwaysRefusedIsOverdueAndNotLost() throws InterruptedException {
         Played played = play("""
-                "duration_s": 0.5, "pass": {"final_within_s": 1}, "client": {"marketplace": {"orders_per_checkout": 1}}""",
-                request -> empty(request.method().equals("PUT") ? 429 : 404));
+                "duration_s": 0.5, "pass": {"final_within_s": 1}, "client": {"marketplace": {"orders_per_checkout": 1}}""", request -> empty(request.method().equals("PUT") ? 429 : 404));
         assertThat(played.history().findings().brokenPromises()).containsExactly(Promise.IN_TIME);
     }
 
