@@ -25,18 +25,24 @@ final class LazyApplier implements Encodable {
     /** From so many on, they are taken in the reactor's spare time. */
     private static final int STEPS_WORTH_TAKING = 8;
 
-    /** A reactor without spare time takes a third of these at once. A new leader may have to take them all, in about 10 ms. */
+    /** A new leader may have to take them all, in about 10 ms. */
     private static final int MAX_WAITING_STEPS = 48;
 
+    /** A reactor that is behind takes so many at once, before it acknowledges the append that brought it to the limit. */
+    private static final int STEPS_WITHOUT_SPARE_TIME = 4;
+
     private static final int MAX_WAITING_TICKS = 5;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Waiting(byte[] batch, long dueTick) {}
 
     private final StateMachine machine;
     private final boolean mayLag;
     private final int stepBytes;
     private final Consumer<BooleanSupplier> spareTime;
-    private final ArrayDeque<byte[]> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private int waitingBytes;
-    private int waitingTicks;
+    private long ticks;
     private boolean awaitsSpareTime;
 
     /** @param spareTime runs steps as {@link Tick#inSpareTime} does, for as long as this is its replica's machine */
@@ -54,12 +60,12 @@ final class LazyApplier implements Encodable {
 
     /** Takes a committed batch that nobody here waits for. */
     void add(byte[] batch) {
-        waiting.add(batch);
+        waiting.add(new Waiting(batch, ticks + MAX_WAITING_TICKS));
         waitingBytes += batch.length;
         if (!mayLag) {
             current();
         } else if (waitingBytes >= MAX_WAITING_STEPS * stepBytes) {
-            apply(waitingBytes / 3);
+            apply(Math.max(batch.length, STEPS_WITHOUT_SPARE_TIME * stepBytes));
         } else if (waitingBytes >= STEPS_WORTH_TAKING * stepBytes && !awaitsSpareTime) {
             awaitsSpareTime = true;
             spareTime.accept(this::step);
@@ -72,8 +78,10 @@ final class LazyApplier implements Encodable {
         return awaitsSpareTime;
     }
 
+    /** It goes by the oldest batch. A busy follower may never run out of fresh ones, and has no time to take them all at once. */
     void tick() {
-        if (!waiting.isEmpty() && ++waitingTicks >= MAX_WAITING_TICKS) {
+        ticks++;
+        if (!waiting.isEmpty() && ticks >= waiting.element().dueTick) {
             current();
         }
     }
@@ -89,7 +97,7 @@ final class LazyApplier implements Encodable {
         boolean isSound = false;
         try {
             for (int left = bytes; left > 0 && !waiting.isEmpty(); ) {
-                byte[] batch = waiting.remove();
+                byte[] batch = waiting.remove().batch;
                 waitingBytes -= batch.length;
                 left -= batch.length;
                 Batch.apply(batch, machine, null);
@@ -100,7 +108,6 @@ final class LazyApplier implements Encodable {
             if (!isSound || waiting.isEmpty()) {
                 waiting.clear();
                 waitingBytes = 0;
-                waitingTicks = 0;
             }
         }
     }

@@ -61,6 +61,31 @@ class LazyApplierTest {
     }
 
     @Test
+    void appliesWhatHasWaitedForFiveTicks() {
+        commitKilobytes(1);
+        IntStream.range(0, 4).forEach(_ -> applier.tick());
+        assertThat(applied).isEmpty();
+
+        applier.tick();
+
+        assertThat(applied).hasSize(1);
+    }
+
+    @Test
+    void aTickLeavesFreshBatchesAloneThoughSomeHaveAlwaysWaited() {
+        commitKilobytes(100);
+        for (int tick = 0; tick < 20; tick++) {
+            commitKilobytes(80);
+            IntStream.range(0, 10).forEach(_ -> chores.getFirst().getAsBoolean());
+            int before = applied.size();
+
+            applier.tick();
+
+            assertThat(applied).hasSize(before);
+        }
+    }
+
+    @Test
     void lagsOnlySoFarWithoutSpareTime() {
         commitKilobytes(2000);
         assertThat(applied).hasSizeGreaterThan(2000 - 384);
