@@ -125,7 +125,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         server.node().start();
         server.overviews().start(options.consoleUrl(http, httpTls != null));
         Scheduling.lowerCompilersOnceWarm();
-        Scheduling.spreadCollectors();
+        Scheduling.spreadThreads();
         LOG.info(
                 "node {} serves clients at {} and nodes at {}, on {} cores",
                 options.name,

@@ -12,11 +12,14 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,7 +30,9 @@ public final class Scheduling {
     private static final int NICE = 8;
 
     /** Unlike the count of cores that the launcher chooses the compiler's options by, this one follows a CPU quota. */
-    private static final boolean NO_SPARE_CORE = Runtime.getRuntime().availableProcessors() <= 2;
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+    private static final boolean NO_SPARE_CORE = CORES <= 2;
 
     /** A quarter of a core that a reactor keeps busy. */
     private static final int COMPILER_NICE = 5;
@@ -38,6 +43,12 @@ public final class Scheduling {
     /** The JVM's rule. With more, some CPUs are left without one. */
     private static final int MOST_CPUS_WITH_A_COLLECTOR_EACH = 8;
 
+    /** As many as it was measured with: see journal/tail.md. */
+    private static final int MOST_PINNED_REACTORS = 4;
+
+    private static final long SPREAD_EVERY_S = 10;
+    static final int CALLING_THREAD = 0;
+    private static final FunctionDescriptor AFFINITY = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, ADDRESS);
     private static final long CPU_SET_BYTES = 128;
     private static final int PRIO_PROCESS = 0;
     private static final long SHORTEST_SLICE_NS = 100_000;
@@ -93,51 +104,76 @@ public final class Scheduling {
 
     private static void lowerCompilers() {
         FunctionDescriptor setPriority = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT);
-        for (int id : threadsNamed(" CompilerThre")) {
+        for (int id : named(" CompilerThre", threads())) {
             Libc.call("setpriority", setPriority, PRIO_PROCESS, id, COMPILER_NICE);
         }
     }
 
     /**
-     * Gives each of the collector's threads a CPU of its own, on a node that has one thread for each CPU. Busy as those are,
-     * Linux often wakes two on the same one, and the pause is then twice as long. The JVM starts some only when it first collects.
+     * Gives each reactor a CPU of its own, and each of the collector's threads, on a node that has one of them for each CPU.
+     * Linux often wakes two on the same one, above all around a pause, and takes tens of milliseconds to part them.
+     * It is done again and again, since threads start late, and one that a reactor starts is confined to that reactor's CPU.
      */
-    public static void spreadCollectors() {
-        pinCollectors();
-        CompletableFuture.delayedExecutor(WARM_UP_S, TimeUnit.SECONDS).execute(Scheduling::pinCollectors);
-    }
-
-    private static void pinCollectors() {
-        FunctionDescriptor affinity = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, ADDRESS);
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocate(CPU_SET_BYTES, Long.BYTES);
-            Libc.call("sched_getaffinity", affinity, 0, CPU_SET_BYTES, mask);
-            int[] cpus = BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().toArray();
-            if (cpus.length > MOST_CPUS_WITH_A_COLLECTOR_EACH
-                    || cpus.length != Runtime.getRuntime().availableProcessors()) {
-                return;
-            }
-            int next = 0;
-            for (int id : threadsNamed("GC Thread#")) {
-                int cpu = cpus[next++ % cpus.length];
-                mask.fill((byte) 0).setAtIndex(JAVA_LONG, cpu / Long.SIZE, 1L << (cpu % Long.SIZE));
-                Libc.call("sched_setaffinity", affinity, id, CPU_SET_BYTES, mask);
-            }
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public static void spreadThreads() {
+        if (CORES > 1 && CORES <= MOST_CPUS_WITH_A_COLLECTOR_EACH) {
+            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("affinity").daemon().factory())
+                    .scheduleWithFixedDelay(() -> spread(CORES, threads()), 0, SPREAD_EVERY_S, TimeUnit.SECONDS);
         }
     }
 
-    private static List<Integer> threadsNamed(String part) {
-        List<Integer> ids = new ArrayList<>();
+    /** Does nothing unless the calling thread has so many CPUs. Under a quota it has more, which it shares with others. */
+    static void spread(int cores, Map<Integer, String> threads) {
+        BitSet cpus = cpusOf(CALLING_THREAD);
+        if (cpus.cardinality() != cores) {
+            return;
+        }
+        Set<Integer> others = new HashSet<>(threads.keySet());
+        List<Integer> reactors = named("reactor-", threads);
+        boolean pinsReactors = reactors.size() == cores && cores <= MOST_PINNED_REACTORS;
+        int[] numbers = cpus.stream().toArray();
+        for (List<Integer> group : List.of(named("GC Thread#", threads), pinsReactors ? reactors : List.<Integer>of())) {
+            for (int i = 0; i < group.size(); i++) {
+                BitSet own = new BitSet();
+                own.set(numbers[i % cores]);
+                confine(group.get(i), own);
+                others.remove(group.get(i));
+            }
+        }
+        others.stream().filter(id -> cpusOf(id).cardinality() == 1).forEach(id -> confine(id, cpus));
+    }
+
+    /** Empty if it has just ended. */
+    static BitSet cpusOf(int thread) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(CPU_SET_BYTES, Long.BYTES);
+            Libc.call("sched_getaffinity", AFFINITY, thread, CPU_SET_BYTES, mask);
+            return BitSet.valueOf(mask.toArray(JAVA_LONG));
+        }
+    }
+
+    static void confine(int thread, BitSet cpus) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocateFrom(JAVA_LONG, cpus.toLongArray());
+            Libc.call("sched_setaffinity", AFFINITY, thread, mask.byteSize(), mask);
+        }
+    }
+
+    private static List<Integer> named(String part, Map<Integer, String> threads) {
+        return threads.entrySet().stream().filter(thread -> thread.getValue().contains(part)).map(Map.Entry::getKey).toList();
+    }
+
+    /** Their names, by their ids. */
+    private static Map<Integer, String> threads() {
+        Map<Integer, String> names = new TreeMap<>();
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
             for (Path thread : threads) {
-                if (nameOf(thread).contains(part)) {
-                    ids.add(Integer.parseInt(String.valueOf(thread.getFileName())));
-                }
+                names.put(Integer.parseInt(String.valueOf(thread.getFileName())), nameOf(thread));
             }
         } catch (IOException | DirectoryIteratorException failure) {
             LOG.warn("the JVM's own threads are scheduled as usual: {}", failure.toString());
         }
-        return ids;
+        return names;
     }
 
     /** Empty if it has just ended. */
