@@ -124,7 +124,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         warmUp(server.node());
         server.node().start();
         server.overviews().start(options.consoleUrl(http, httpTls != null));
-        Scheduling.lowerCompilersOnceWarm();
+        Scheduling.lowerJvmThreadsOnceWarm();
         Scheduling.spreadThreads();
         LOG.info(
                 "node {} serves clients at {} and nodes at {}, on {} cores",

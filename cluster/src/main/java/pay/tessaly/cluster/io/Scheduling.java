@@ -32,19 +32,19 @@ public final class Scheduling {
     /** Unlike the count of cores that the launcher chooses the compiler's options by, this one follows a CPU quota. */
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    private static final boolean NO_SPARE_CORE = CORES <= 2;
+    /** A sale fills all of so many. Larger nodes weren't measured: see journal/tail.md. */
+    private static final int MOST_CORES_OF_A_SMALL_NODE = 4;
+
+    private static final boolean NO_SPARE_CORE = CORES <= MOST_CORES_OF_A_SMALL_NODE;
 
     /** A quarter of a core that a reactor keeps busy. */
-    private static final int COMPILER_NICE = 5;
+    private static final int JVM_NICE = 5;
 
     /** A node that starts under load can't keep up until it is compiled, which takes this long on half a core. */
     private static final long WARM_UP_S = 30;
 
     /** The JVM's rule. With more, some CPUs are left without one. */
     private static final int MOST_CPUS_WITH_A_COLLECTOR_EACH = 8;
-
-    /** As many as it was measured with: see journal/tail.md. */
-    private static final int MOST_PINNED_REACTORS = 4;
 
     private static final long SPREAD_EVERY_S = 10;
     static final int CALLING_THREAD = 0;
@@ -93,19 +93,20 @@ public final class Scheduling {
     }
 
     /**
-     * On a node with no core to spare, puts the JVM's compilers behind the reactors after a while. The JVM's own option for
+     * On a node with no core to spare, puts the JVM's compilers and its marking behind the reactors after a while. The JVM's own option for
      * this acts from the start, and warns unless it runs as root.
      */
-    public static void lowerCompilersOnceWarm() {
+    public static void lowerJvmThreadsOnceWarm() {
         if (NO_SPARE_CORE) {
-            CompletableFuture.delayedExecutor(WARM_UP_S, TimeUnit.SECONDS).execute(Scheduling::lowerCompilers);
+            CompletableFuture.delayedExecutor(WARM_UP_S, TimeUnit.SECONDS).execute(Scheduling::lowerJvmThreads);
         }
     }
 
-    private static void lowerCompilers() {
+    private static void lowerJvmThreads() {
         FunctionDescriptor setPriority = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT);
-        for (int id : named(" CompilerThre", threads())) {
-            Libc.call("setpriority", setPriority, PRIO_PROCESS, id, COMPILER_NICE);
+        Map<Integer, String> threads = threads();
+        for (String name : List.of(" CompilerThre", "G1 Conc#")) {
+            named(name, threads).forEach(id -> Libc.call("setpriority", setPriority, PRIO_PROCESS, id, JVM_NICE));
         }
     }
 
@@ -117,7 +118,8 @@ public final class Scheduling {
     @SuppressWarnings("FutureReturnValueIgnored")
     public static void spreadThreads() {
         if (CORES > 1 && CORES <= MOST_CPUS_WITH_A_COLLECTOR_EACH) {
-            Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("affinity").daemon().factory())
+            Executors.newSingleThreadScheduledExecutor(
+                            Thread.ofPlatform().name("affinity").daemon().factory())
                     .scheduleWithFixedDelay(() -> spread(CORES, threads()), 0, SPREAD_EVERY_S, TimeUnit.SECONDS);
         }
     }
@@ -130,9 +132,10 @@ public final class Scheduling {
         }
         Set<Integer> others = new HashSet<>(threads.keySet());
         List<Integer> reactors = named("reactor-", threads);
-        boolean pinsReactors = reactors.size() == cores && cores <= MOST_PINNED_REACTORS;
+        boolean pinsReactors = reactors.size() == cores && cores <= MOST_CORES_OF_A_SMALL_NODE;
         int[] numbers = cpus.stream().toArray();
-        for (List<Integer> group : List.of(named("GC Thread#", threads), pinsReactors ? reactors : List.<Integer>of())) {
+        for (List<Integer> group :
+                List.of(named("GC Thread#", threads), pinsReactors ? reactors : List.<Integer>of())) {
             for (int i = 0; i < group.size(); i++) {
                 BitSet own = new BitSet();
                 own.set(numbers[i % cores]);
@@ -160,7 +163,10 @@ public final class Scheduling {
     }
 
     private static List<Integer> named(String part, Map<Integer, String> threads) {
-        return threads.entrySet().stream().filter(thread -> thread.getValue().contains(part)).map(Map.Entry::getKey).toList();
+        return threads.entrySet().stream()
+                .filter(thread -> thread.getValue().contains(part))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Their names, by their ids. */

@@ -35,7 +35,9 @@ class SchedulingTest {
 
     private int start(String name) throws Exception {
         started.add(Executors.newSingleThreadExecutor());
-        Path self = started.getLast().submit(() -> Files.readSymbolicLink(Path.of("/proc/thread-self"))).get();
+        Path self = started.getLast()
+                .submit(() -> Files.readSymbolicLink(Path.of("/proc/thread-self")))
+                .get();
         int id = Integer.parseInt(String.valueOf(self.getFileName()));
         Scheduling.confine(id, both);
         names.put(id, name);
