@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -53,7 +54,7 @@ public final class Connection implements AutoCloseable {
         if (!key.matches("[!-~]([ -~]*[!-~])?")) {
             throw new IllegalArgumentException("the key must be printable ASCII, with no white space around it");
         }
-        this.nodes = new Nodes(urls);
+        this.nodes = new Nodes(urls, System::nanoTime);
         this.key = key;
         actor = "";
         this.retries = retries;
@@ -172,6 +173,7 @@ public final class Connection implements AutoCloseable {
         boolean mayBeSaved = false;
         int unreachableInARow = 0;
         for (int failures = 1; ; failures++) {
+            nodes.takeProbe().ifPresent(this::probe);
             String node = nodes.next(target);
             Duration retryAfter = Duration.ZERO;
             IOException cause = null;
@@ -212,7 +214,7 @@ public final class Connection implements AutoCloseable {
                 mayBeSaved |= isWrite && !neverSent;
                 unreachableInARow = neverSent ? unreachableInARow + 1 : 0;
             }
-            nodes.failed(node);
+            nodes.failed(node, cause instanceof HttpTimeoutException);
             Duration pause = retries.pause(failures, retryAfter);
             // An attempt with no time to finish could only turn "saved nothing" into "unknown".
             if (pause.plus(hold).plus(retries.firstPause()).compareTo(until(endNanos)) >= 0
@@ -225,10 +227,20 @@ public final class Connection implements AutoCloseable {
 
     /** No call waits for it, and any failure, such as an older node's 404, only leaves the owners as they were. */
     private void askWhatItOwns(String node) throws UnknownHostException {
-        HttpRequest question =
-                authorized(node + Owners.PATH).timeout(retries.attemptTimeout()).build();
-        http.sendAsync(question, BodyHandlers.ofString())
-                .thenAccept(answer -> nodes.learn(node, Tessaly.JSON.readTree(answer.body())));
+        askAside(node + Owners.PATH).thenAccept(answer -> nodes.learn(node, Tessaly.JSON.readTree(answer.body())));
+    }
+
+    /** Any status will do, since a call that is refused loses no time. */
+    private void probe(String node) {
+        try {
+            askAside(node + "/readyz").thenRun(() -> nodes.answeredProbe(node));
+        } catch (UnknownHostException failsAtOnce) {
+            nodes.failed(node, false);
+        }
+    }
+
+    private CompletionStage<HttpResponse<String>> askAside(String url) throws UnknownHostException {
+        return http.sendAsync(authorized(url).timeout(retries.attemptTimeout()).build(), BodyHandlers.ofString());
     }
 
     private HttpRequest.Builder authorized(String url) throws UnknownHostException {

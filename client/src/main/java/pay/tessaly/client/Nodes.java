@@ -4,10 +4,15 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import tools.jackson.databind.JsonNode;
 
-/** Takes a checkout's owner, and otherwise the nodes in turn, and passes over those that failed lately unless all did. */
+/**
+ * Takes a checkout's owner, and otherwise the nodes in turn, and passes over those that failed lately unless all did. One that
+ * fell silent is passed over until it answers a probe, since each call to it would hold its caller for a whole timeout.
+ */
 final class Nodes {
     private static final Duration REST = Duration.ofSeconds(10);
 
@@ -18,16 +23,20 @@ final class Nodes {
     private final int[] callsSinceQuestion;
     private final List<String> bases;
     private final long[] restsUntilNanos;
+    private final boolean[] isSilent;
+    private final LongSupplier clockNanos;
     private int last;
 
-    Nodes(List<URI> urls) {
+    Nodes(List<URI> urls, LongSupplier clockNanos) {
         if (urls.isEmpty()) {
             throw new IllegalArgumentException("expected at least one node's URL");
         }
         bases = urls.stream().map(NodeUrls::base).toList();
         callsSinceQuestion = new int[bases.size()];
         restsUntilNanos = new long[bases.size()];
-        Arrays.fill(restsUntilNanos, System.nanoTime());
+        isSilent = new boolean[bases.size()];
+        this.clockNanos = clockNanos;
+        Arrays.fill(restsUntilNanos, clockNanos.getAsLong());
         last = ThreadLocalRandom.current().nextInt(bases.size());
     }
 
@@ -38,6 +47,7 @@ final class Nodes {
     /** Counts a call that the node has served. Returns whether it should now be asked what it owns. */
     synchronized boolean served(String base, String target) {
         int node = bases.indexOf(base);
+        isSilent[node] = false;
         if (bases.size() == 1
                 || !Owners.isAboutCheckout(target)
                 || ++callsSinceQuestion[node] < CALLS_BETWEEN_QUESTIONS) {
@@ -52,15 +62,15 @@ final class Nodes {
     }
 
     synchronized String next(String target) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clockNanos.getAsLong();
         int owner = owners.of(target);
-        if (owner != Owners.UNKNOWN && restsUntilNanos[owner] - nowNanos <= 0) {
+        if (owner != Owners.UNKNOWN && isUsable(owner, nowNanos)) {
             return bases.get(owner);
         }
         int longestRested = 0;
         for (int step = 1; step <= bases.size(); step++) {
             int node = (last + step) % bases.size();
-            if (restsUntilNanos[node] - nowNanos <= 0) {
+            if (isUsable(node, nowNanos)) {
                 last = node;
                 return bases.get(node);
             }
@@ -71,10 +81,35 @@ final class Nodes {
         return bases.get(longestRested);
     }
 
-    synchronized void failed(String base) {
+    private boolean isUsable(int node, long nowNanos) {
+        return !isSilent[node] && restsUntilNanos[node] - nowNanos <= 0;
+    }
+
+    /** A silent node whose rest is over. It begins another, so that each rest has one probe. */
+    synchronized Optional<String> takeProbe() {
+        long nowNanos = clockNanos.getAsLong();
+        for (int node = 0; node < bases.size(); node++) {
+            if (isSilent[node] && restsUntilNanos[node] - nowNanos <= 0) {
+                restsUntilNanos[node] = nowNanos + REST.toNanos();
+                return Optional.of(bases.get(node));
+            }
+        }
+        return Optional.empty();
+    }
+
+    synchronized void answeredProbe(String base) {
+        mark(base, Duration.ZERO, false);
+    }
+
+    synchronized void failed(String base, boolean bySilence) {
+        mark(base, REST, bySilence && bases.size() > 1);
+    }
+
+    private void mark(String base, Duration rest, boolean silent) {
         for (int node = 0; node < bases.size(); node++) {
             if (bases.get(node).equals(base)) {
-                restsUntilNanos[node] = System.nanoTime() + REST.toNanos();
+                restsUntilNanos[node] = clockNanos.getAsLong() + rest.toNanos();
+                isSilent[node] = silent;
             }
         }
     }
