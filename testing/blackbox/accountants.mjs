@@ -11,6 +11,9 @@ export const digestOf = (entries) =>
     .update(JSON.stringify(entries.map(({ balance, payable_change, ...entry }) => entry)))
     .digest("base64");
 
+/** As a node of 0.4 or earlier shows it. @param {Entry} entry @returns {Entry} */
+export const asOldNodesShow = ({ gateway, ...entry }) => entry;
+
 /** Release 0.2 has no pending funds. @param {Balances} balances */
 const withPending = (balances) => ({ pending: 0, ...balances });
 

@@ -89,6 +89,7 @@ export type Entry = {
   refund?: string;
   payout?: string;
   gateway_operation?: string;
+  gateway?: string;
   postings: Posting[];
 };
 export type Event = {

@@ -1,9 +1,10 @@
 // Promises about the journal's cursor, events, webhooks and the operator's commands.
 import { isDeepStrictEqual } from "node:util";
+import { asOldNodesShow } from "../accountants.mjs";
 import { pathOf, tamper } from "../facts.mjs";
 import { group } from "../tools.mjs";
 
-/** @import { Event, Pledge, Tail } from "../types.js" */
+/** @import { Entry, Event, Pledge, Tail } from "../types.js" */
 
 const NOT_OUTCOMES = ["refund.returned", "checkout.requires_action", "checkout.authenticated"];
 
@@ -19,12 +20,16 @@ export const FEED_PROMISES = [
   {
     name: "The journal's cursor yields each entry once, in its seller's order and in time",
     check(facts, expect) {
-      const { journal, journalTail } = facts.evidence;
+      const { journal, journalTail, oldUntil } = facts.evidence;
+      const readEarly = oldUntil && journalTail.ends.find(({ sent }) => sent > oldUntil)?.count;
+      const mayBeOld = new Set(journalTail.items.slice(0, readEarly).flatMap(({ id, gateway }) => (gateway ? [] : id)));
+      /** @param {Entry} entry */
+      const asFollowed = (entry) => (mayBeOld.has(entry.id) ? asOldNodesShow(entry) : entry);
       const followed = group(journalTail.items, ({ seller }) => seller);
       expect(new Set(journalTail.items.map(({ id }) => id)).size === journal.length, "the number of entries");
       for (const [seller, entries] of group(journal, ({ seller }) => seller).all) {
         // Entries without a seller are on several shards, and so have no order.
-        if (seller) expect(JSON.stringify(entries) === JSON.stringify(followed(seller)), seller);
+        if (seller) expect(JSON.stringify(entries.map(asFollowed)) === JSON.stringify(followed(seller)), seller);
       }
       journalTail.items.forEach((entry, index) =>
         expect(cameInTime(journalTail, index, facts.postedWithin(entry).latest), entry),

@@ -1,6 +1,6 @@
 // Promises about exports of the journal, statements and a checkout's entries, read while the faults go on.
 import { isDeepStrictEqual } from "node:util";
-import { digestOf } from "../accountants.mjs";
+import { asOldNodesShow, digestOf } from "../accountants.mjs";
 import { creditTo, tamper } from "../facts.mjs";
 import { group, sum } from "../tools.mjs";
 
@@ -11,14 +11,17 @@ import { group, sum } from "../tools.mjs";
  * The readings of one kind. Each must have ended, and show entries once and just as the journal has them at the end.
  * @param {Facts} facts @param {Reading["kind"]} kind @param {Expect} expect
  */
-function* soundReadings({ evidence: { readings, journal } }, kind, expect) {
+function* soundReadings({ evidence: { readings, journal, oldUntil } }, kind, expect) {
   const byId = group(journal, ({ id }) => id);
   for (const reading of readings.filter((each) => each.kind === kind)) {
     const { pages, problem, subject, query } = reading;
     const [first, last, ids] = [pages[0], pages.at(-1), new Set(pages.flatMap((page) => page.ids))];
     /** @param {Page} page */
-    const isTrue = (page) =>
-      page.digest === digestOf(page.ids.flatMap(byId)) && page.ids.length <= Number(query.limit ?? Infinity);
+    const isTrue = (page) => {
+      const entries = page.ids.flatMap(byId);
+      const forms = page.sent < oldUntil ? [entries, entries.map(asOldNodesShow)] : [entries];
+      return forms.some((form) => page.digest === digestOf(form)) && page.ids.length <= Number(query.limit ?? Infinity);
+    };
     const isSound = !problem && pages.every(isTrue) && ids.size === sum(pages, (page) => page.ids.length);
     expect(isSound, subject, query, problem, pages);
     if (isSound && first && last) yield { ...reading, first, last, ids, entries: [...ids].flatMap(byId) };
