@@ -13,4 +13,7 @@
 **What we tried.** Counting as slow only what is nearer to the timeout than to the quickest answer since the outage. That mended this case. But a receiver with a queue also answers
 slowly after a run of 504s, so the window grew again: behind a proxy of 5 s it took 1,615 of 4,600 events in time, and 2,449 when each 504 also halved the window. Both changes were undone.
 
+A third attempt raised that threshold only after eight slow answers in a row to retries that went one at a time, since those can't be slow from the shard's own queue. In three simulated seeds the flat receiver caught up in 35 to 41 s, where it needed 92 to 98.
+But the other shards' retries keep a queue too. Behind a proxy of 3 s, a receiver with a queue handled about 2,440 requests in vain, where it handled 2,100, and 2,120 against 2,010 behind one of 5 s. That harms a receiver which is already overloaded, so it was undone too.
+
 **Tests.** `SlowReceiverTest.oneThatTakesLongerThanItsProxyWaitedInAnOutageCatchesUp`. `soDoesOneThatTakesNearlyAsLong` is expected to fail.

@@ -84,7 +84,9 @@ final class DeliveryWindow {
         } else if (isRetry || lastSwamped) {
             keepsUp = inFlight.isEmpty();
         } else {
-            keepsUp = retriesOut + firstTries.size() < ahead;
+            // Overtaken requests count too, or prompt failures would widen the window. But they can't take the new events' half.
+            keepsUp = retriesOut + firstTries.size() < ahead
+                    || firstTries.tailMap(newestAnswered).size() < ahead / 2;
         }
         return keepsUp || (!isRetry && lastHung && loop.nowMs() >= lastSentMs + GAP_MS);
     }

@@ -193,7 +193,6 @@ class WebhookDeliveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "hangs-among-500s-hold-up-the-rest", withExceptions = AssertionError.class)
     void eventsThatHangAmongPromptFailuresHoldUpNoNewOne() {
         for (int seed = 1; seed <= 30; seed++) {
             foundWith(seed);
