@@ -11,6 +11,7 @@
 **With several gateways** no one id can serve. Two facts with one id have one old event id between them, and must have two. They may be on different shards, so neither can tell whether the other exists, and both must take the new form.
 Keeping the old form for one of the gateways was weighed: its new events could then collide with another's old ones, and a reader would drop them, which is worse than a repeat.
 So in a restored cluster such an event has both: its `id`, and the old one as `previous_id`.
+At first the events of a gateway that was added under 0.5 had it too, as a model-run test saw. No old release had such a gateway, and that id could be the very one of a first gateway's event, so they now have none.
 
 **Cost.** A reader that has events of 0.3 must look at that field too.
 

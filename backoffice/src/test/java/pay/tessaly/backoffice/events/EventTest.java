@@ -33,6 +33,13 @@ class EventTest {
     }
 
     @Test
+    void butNotForAnAddedGatewayWhichNoOldReleaseHad() {
+        Event.View view = view("c", GatewayNumber.of(2), Map.of("gateways", "one", Placement.NAME_SETTING, "shop"));
+
+        assertThat(new JsonMapper().readTree(Json.object(view::write)).has("previous_id")).isFalse();
+    }
+
+    @Test
     void tellsTheFactsOfSeveralGatewaysApart() {
         assertThat(nameOf("c", "one,two")).isNotEqualTo(nameOf("d", "one,two"));
     }
@@ -46,11 +53,15 @@ class EventTest {
     }
 
     private static Event.View view(String checkout, Map<String, String> settings) {
+        return view(checkout, GatewayNumber.BY_HASH, settings);
+    }
+
+    private static Event.View view(String checkout, GatewayNumber gateway, Map<String, String> settings) {
         var booked = new Booked(
                 new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"),
                 checkout,
                 "s",
-                GatewayNumber.BY_HASH);
+                gateway);
         byte[] fact = new LateFact(1, 0, 1, booked, 0, "", false).toBytes();
         return new Event(Stored.LATE_FACT, "!late@" + checkout + ":op", fact)
                 .view(event -> new Event.View("chargeback.booked", event.key(), 1, _ -> {}), settings);
