@@ -15,6 +15,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.replica.RemoteReplica;
 import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.backup.BarrierQuery;
@@ -119,7 +120,9 @@ public final class BackupRoutes {
                         from,
                         records -> exchange.run(() -> {
                             if (records == null || records.length == 0) {
-                                throw Problem.unavailable("this replica has no record there, or doesn't answer");
+                                throw Problem.unavailable(Tiering.isUsed(exchange.placement())
+ ? "the archive's store, which has the old history, doesn't answer, or this replica doesn't; see `tpay archive status`"
+ : "this replica has no record there, or doesn't answer");
                             }
                             answer(exchange, records);
                         }));
