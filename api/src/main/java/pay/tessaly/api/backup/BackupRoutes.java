@@ -120,9 +120,10 @@ public final class BackupRoutes {
                         from,
                         records -> exchange.run(() -> {
                             if (records == null || records.length == 0) {
-                                throw Problem.unavailable(Tiering.isUsed(exchange.placement())
- ? "the archive's store, which has the old history, doesn't answer, or this replica doesn't; see `tpay archive status`"
- : "this replica has no record there, or doesn't answer");
+                                throw Problem.unavailable(
+                                        Tiering.isUsed(exchange.placement())
+                                                ? "the archive's store, which has the old history, doesn't answer, or this replica doesn't; see `tpay archive status`"
+                                                : "this replica has no record there, or doesn't answer");
                             }
                             answer(exchange, records);
                         }));

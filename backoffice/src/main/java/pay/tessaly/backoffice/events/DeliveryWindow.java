@@ -84,7 +84,8 @@ final class DeliveryWindow {
         } else if (isRetry || lastSwamped) {
             keepsUp = inFlight.isEmpty();
         } else {
-            // Overtaken requests count too, or prompt failures would widen the window. But they can't take the new events' half.
+            // Overtaken requests count too, or prompt failures would widen the window. But they can't take the new
+            // events' half.
             keepsUp = retriesOut + firstTries.size() < ahead
                     || firstTries.tailMap(newestAnswered).size() < ahead / 2;
         }

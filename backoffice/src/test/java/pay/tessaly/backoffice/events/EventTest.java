@@ -36,7 +36,8 @@ class EventTest {
     void butNotForAnAddedGatewayWhichNoOldReleaseHad() {
         Event.View view = view("c", GatewayNumber.of(2), Map.of("gateways", "one", Placement.NAME_SETTING, "shop"));
 
-        assertThat(new JsonMapper().readTree(Json.object(view::write)).has("previous_id")).isFalse();
+        assertThat(new JsonMapper().readTree(Json.object(view::write)).has("previous_id"))
+                .isFalse();
     }
 
     @Test
@@ -57,11 +58,8 @@ class EventTest {
     }
 
     private static Event.View view(String checkout, GatewayNumber gateway, Map<String, String> settings) {
-        var booked = new Booked(
-                new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"),
-                checkout,
-                "s",
-                gateway);
+        var booked =
+                new Booked(new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"), checkout, "s", gateway);
         byte[] fact = new LateFact(1, 0, 1, booked, 0, "", false).toBytes();
         return new Event(Stored.LATE_FACT, "!late@" + checkout + ":op", fact)
                 .view(event -> new Event.View("chargeback.booked", event.key(), 1, _ -> {}), settings);

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** All trade is at an added gateway, to which no id hashes. */
@@ -47,6 +51,30 @@ class SecondGatewayTest {
         control("fees", "{\"currency\": \"USD\", \"amount\": 250}");
 
         assertAllIsThere();
+    }
+
+    @Test
+    @ExpectedToFail(value = "search-misses-a-spare-hold", withExceptions = AssertionError.class)
+    void aSearchFindsTheHoldThatAFailoverLeftBehind() {
+        world.gateway()
+                .rewriteAnswers((request, answer) -> request.target().startsWith("/v1/settlements")
+                                || world.gateway().operations().isEmpty()
+                        ? answer
+                        : Response.NO_ANSWER);
+        world.client().await("PUT", "/v1/checkouts/c", """
+                {"shopper": "u", "currency": "USD", "legs": [{"seller": "s", "amount": 1000}],
+                 "payment_methods": [{"gateway": "gateway-1", "token": "t"}, {"gateway": "b", "token": "t"}]}""");
+        world.time().passMs(15_000);
+        world.gateway().rewriteAnswers((_, answer) -> answer);
+        world.time().passMs(70_000);
+        List<OperationRecord> left = world.gateway().operations();
+        Violation.unless(left.getLast().type() == OperationType.VOID, "no hold was left behind and voided: %s", left);
+
+        assertThat(world.client()
+                        .get("/v1/search/checkouts?gateway_operation="
+                                + left.getFirst().id())
+                        .path("checkouts"))
+                .hasSize(1);
     }
 
     private void assertAllIsThere() {
