@@ -1,6 +1,6 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -57,7 +57,11 @@ final class FeedRead {
     private final int limit;
     private final Consumer<Iterator<Row>> then;
     private final Consumer<String> failed;
-    private final List<Cells> sure = new ArrayList<>();
+
+    /** Stretches of pages, none empty. They may wait long for their reader, so no record is an object until then. */
+    private final ArrayDeque<Iterator<Cells>> sure = new ArrayDeque<>();
+
+    private int sureCount;
     private int columns;
     private int requests;
 
@@ -74,10 +78,10 @@ final class FeedRead {
     }
 
     void readOn() {
-        int wanted = (int) Math.min(pageRows, limit - sure.size());
+        int wanted = (int) Math.min(pageRows, limit - sureCount);
         if (wanted == 0) {
             handOver(null);
-        } else if (hasAskedEnough() && !sure.isEmpty()) {
+        } else if (hasAskedEnough() && sureCount > 0) {
             interrupt("its pages are short, or not valid CSV");
         } else if (wanted == 1) {
             readAlone(nextSeq(), this::takeAlone);
@@ -91,7 +95,7 @@ final class FeedRead {
     }
 
     private long nextSeq() {
-        return afterSeq + sure.size() + 1;
+        return afterSeq + sureCount + 1;
     }
 
     private void takePage(Answer answer, int wanted) {
@@ -137,13 +141,18 @@ final class FeedRead {
         }
         readAlone(nextSeq() + records.size() - 1, row -> {
             if (records.getLast().isSameAs(row.cells)) {
-                sure.addAll(records);
+                keep(records);
                 goOn(isEnd);
             } else {
                 pageRows = 1;
                 takeVouched(records.subList(0, Math.max(0, records.size() - step)), 2 * step, false);
             }
         });
+    }
+
+    private void keep(List<Cells> records) {
+        sure.add(records.iterator());
+        sureCount += records.size();
     }
 
     private void goOn(boolean isEnd) {
@@ -165,7 +174,7 @@ final class FeedRead {
         }
         Runnable take = () -> {
             if (cells.hasSeq(nextSeq())) {
-                sure.add(cells);
+                keep(List.of(cells));
                 pageRows = row.isValid ? 2 : 1;
                 readOn();
             } else {
@@ -228,7 +237,7 @@ final class FeedRead {
     }
 
     private void interrupt(String why) {
-        if (sure.isEmpty()) {
+        if (sureCount == 0) {
             failed.accept(why);
         } else {
             handOver(() -> new Settlements.Unfinished(why));
@@ -242,10 +251,10 @@ final class FeedRead {
 
             @Override
             public boolean hasNext() {
-                if (taken == sure.size() && afterRows != null) {
+                if (taken == sureCount && afterRows != null) {
                     throw afterRows.get();
                 }
-                return taken < sure.size();
+                return taken < sureCount;
             }
 
             @Override
@@ -253,7 +262,11 @@ final class FeedRead {
                 if (!hasNext()) {
                     throw new NoSuchElementException();
                 }
-                Cells cells = sure.get(taken++);
+                Cells cells = sure.element().next();
+                if (!sure.element().hasNext()) {
+                    sure.remove();
+                }
+                taken++;
                 return FeedRows.row(afterSeq + taken, cells, columns);
             }
         });
