@@ -450,10 +450,13 @@ final class CallSafety {
         return state instanceof FailedByOperator;
     }
 
-    /** A pause ends when a look-up can first be proof. */
+    /** A pause ends when a look-up can first be proof. The witness may be just short of that, so the pauses then grow anew. */
     long shortenForProof(long pauseMs, long nowMs) {
         long leftMs = proofLeftMs(nowMs);
-        return leftMs > 0 ? Math.min(leftMs, pauseMs) : pauseMs;
+        if (leftMs > 0) {
+            return Math.min(leftMs, pauseMs);
+        }
+        return doubt == Doubt.SEARCH_BEHIND ? Math.min(pauseMs, nowMs - provableAtMs() + 2 * SLACK_MS) : pauseMs;
     }
 
     /** Why the call is still open, as far as that is more than having to wait its turn. */

@@ -63,6 +63,19 @@ class CallSafetyTest {
         assertThat(play(firstSentAtZero(BOUNDED, kind), first, later)).isEqualTo(expected);
     }
 
+    @Test
+    void aProofThatLacksOnlyItsWitnessIsSoonTriedAgainAndThenEverMoreRarely() {
+        CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
+        safety.onSent(KEY_SPOILED, false, 0);
+        long dueMs = safety.shortenForProof(60_000, 0);
+
+        assertThat(safety.onLookedUp(NOT_FOUND, dueMs, dueMs, WINDOW_MS, dueMs - 2300)).isNull();
+
+        assertThat(safety.shortenForProof(4000, dueMs)).isEqualTo(500);
+        assertThat(safety.shortenForProof(4000, dueMs + 500)).isEqualTo(1000);
+        assertThat(safety.shortenForProof(4000, dueMs + 10_000)).isEqualTo(4000);
+    }
+
     @ParameterizedTest
     @CsvSource(textBlock = """
             PAYOUT,        true,  NO_ANSWER,   Replayable
