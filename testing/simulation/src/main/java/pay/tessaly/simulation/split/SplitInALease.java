@@ -32,6 +32,9 @@ public final class SplitInALease implements Scenario {
                 .filter(each -> each.leads(SplitAmbush.PARENT))
                 .findFirst()
                 .orElseGet(world::anyMachine);
+        // A child that has caught up has asked for the ids. If the old leader has agreed, it calls for them no more.
+        boolean isInTime = !TrueOwners.anyReplica(world, SplitAmbush.CHILD, ownership -> ownership.hasCaughtUp());
+        world.time().count(isInTime ? "strikes before the child asked" : "strikes that came too late", 1);
         Runnable cure = FalseDeath.of(deposed, world);
 
         await(() -> TrueOwners.anyReplica(
@@ -39,7 +42,7 @@ public final class SplitInALease implements Scenario {
         boolean isReplaced =
                 world.machines().stream().anyMatch(each -> each != deposed && each.leads(SplitAmbush.PARENT));
         Violation.unless(
-                !(isReplaced && FalseDeath.holdsLease(deposed, SplitAmbush.PARENT)),
+                !(isInTime && isReplaced && FalseDeath.holdsLease(deposed, SplitAmbush.PARENT)),
                 "ids were given away within an earlier leader's lease");
         cure.run();
         splitter.await();
