@@ -101,12 +101,11 @@ public final class FullRefundCall {
         } else {
             String key = parts.get(part).key();
             long holdMs = Math.min(leftMs, SagaCall.MAX_HOLD_MS);
-            var query = new Query.Find(key, Query.Until.FINAL, holdMs);
             exchange.reactor()
                     .router()
-                    .read(
+                    .await(
                             shard().id(),
-                            query,
+                            restMs -> new Query.Find(key, Query.Until.FINAL, restMs),
                             holdMs,
                             answer -> exchange.run(() -> {
                                 if (answer instanceof Answer.Ok) {

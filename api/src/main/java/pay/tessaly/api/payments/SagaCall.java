@@ -159,11 +159,11 @@ final class SagaCall<S extends Saga> {
         latest = saga;
         long holdMs = Math.clamp(deadlineMs - reactor.loop().nowMs(), 1, MAX_HOLD_MS);
         reactor.router()
-                .read(
+                .await(
                         shard.id(),
-                        leg == null
-                                ? new Query.Find(key, until(saga), holdMs)
-                                : new Query.AwaitLeg(key, leg.seller(), holdMs),
+                        leftMs -> leg == null
+                                ? new Query.Find(key, until(saga), leftMs)
+                                : new Query.AwaitLeg(key, leg.seller(), leftMs),
                         holdMs,
                         answer -> exchange.run(() -> {
                             switch (answer) {

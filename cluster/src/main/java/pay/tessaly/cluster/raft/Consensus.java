@@ -105,6 +105,9 @@ public final class Consensus {
     public void onConnectionClosed(int replicaId) {
         if (replicaId == leader()) {
             watch.onConnectionClosed();
+        } else if (isLeader()) {
+            followers.doubt(replicaId, loop.nowMs());
+            member.giveUpTransferTo(replicaId);
         }
     }
 

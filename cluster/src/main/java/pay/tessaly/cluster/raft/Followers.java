@@ -12,6 +12,7 @@ final class Followers {
     private final long[] acknowledgedMs;
     private final long[] spokeMs;
     private final long[] answeredMs;
+    private final long[] doubtedUntilMs;
     private long listeningSinceMs;
 
     Followers(int ownReplicaId, int replicas) {
@@ -21,6 +22,8 @@ final class Followers {
         spokeMs = new long[replicas];
         answeredMs = new long[replicas];
         Arrays.fill(answeredMs, Long.MIN_VALUE);
+        doubtedUntilMs = new long[replicas];
+        Arrays.fill(doubtedUntilMs, Long.MIN_VALUE);
     }
 
     /** Followers don't speak to each other, so a new leader must not take their silence so far for absence. */
@@ -51,9 +54,15 @@ final class Followers {
         acknowledgedMs[replicaId] = nowMs;
     }
 
+    /** It may have died, so it is at no index until it acknowledges one later than its last packets could. */
+    void doubt(int replicaId, long nowMs) {
+        doubtedUntilMs[replicaId] = nowMs + LeaderWatch.STRAGGLERS_MS;
+    }
+
     /** Whether it has lately acknowledged the log up to this index, or further. */
     boolean isAt(int replicaId, long index, long nowMs) {
         return nowMs - acknowledgedMs[replicaId] < Consensus.LEASE_MS / 2
+                && acknowledgedMs[replicaId] >= doubtedUntilMs[replicaId]
                 && acknowledged[replicaId] >= Math.max(1, index);
     }
 

@@ -21,7 +21,7 @@ final class LeaderWatch {
     private static final long MEMORY_MS = 15_000;
 
     /** A dead leader's last packets may still come by another connection. For so long, they don't revive it. */
-    private static final long STRAGGLERS_MS = 100;
+    static final long STRAGGLERS_MS = 100;
 
     private static final long SILENCE_AFTER_CLOSING_MS = 10;
 

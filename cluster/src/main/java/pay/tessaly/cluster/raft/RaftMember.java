@@ -187,6 +187,18 @@ final class RaftMember {
         node.transferLeadership(ReplicaId.ALL.get(successor)).whenComplete((_, _) -> then.run());
     }
 
+    /** Uses up the library's tries, one for each heartbeat, so that the hand-over times out when the next is due. */
+    void giveUpTransferTo(int successor) {
+        tasks.execute(() -> {
+            var transfer = node.state().leadershipTransferState();
+            if (transfer != null && ReplicaId.of(transfer.endpoint()) == successor) {
+                for (int beat = 0; beat < node.getConfig().getLeaderHeartbeatTimeoutSecs(); beat++) {
+                    transfer.incrementTryCount();
+                }
+            }
+        });
+    }
+
     /** Sends it now. Only a leader's requests bear the number: see {@link Confirmations}. */
     void transmit(int to, RaftMessage message, long confirmation) {
         if (!tasks.isStopped()) {

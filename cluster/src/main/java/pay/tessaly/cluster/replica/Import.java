@@ -21,6 +21,9 @@ import pay.tessaly.cluster.store.Snapshot;
 final class Import {
     private static final Logger LOG = LoggerFactory.getLogger(Import.class);
 
+    /** As long as any follower waits for a leader. */
+    private static final long SILENCE_MS = 700;
+
     private final Loop loop;
     private final CopyPacer pacer;
 
@@ -35,6 +38,7 @@ final class Import {
     private boolean writing;
     private @Nullable Runnable afterWrite;
     private boolean stopped;
+    private long awaitedSinceMs = Long.MAX_VALUE;
 
     /**
      * @param paced false if the shard is short of a replica that only this copy holds back
@@ -112,6 +116,13 @@ final class Import {
                 copyHistory();
             }
         });
+    }
+
+    /** Whether all that it waits for is a silent source, and that isn't this peer. */
+    boolean isStuckOnOtherThan(String address) {
+        return !writing
+                && awaitedSinceMs < loop.nowMs() - SILENCE_MS
+                && !source.address().equals(address);
     }
 
     void stop() {
@@ -192,7 +203,9 @@ final class Import {
     }
 
     private <T> Consumer<@Nullable T> ifAnswered(Consumer<T> then) {
+        awaitedSinceMs = loop.nowMs();
         return answer -> {
+            awaitedSinceMs = Long.MAX_VALUE;
             if (stopped) {
                 return;
             }

@@ -236,6 +236,11 @@ final class Replica {
 
     void copyFrom(int replicaId) {
         String address = reactor.view().placement().address(id, replicaId);
+        // If the source has died, the new leader may commit nothing until this replica has caught up.
+        if (voter != null && holdsPermit && running != null && running.isStuckOnOtherThan(address)) {
+            endImport();
+            nextImportMs = reactor.loop().nowMs();
+        }
         if (running == null
                 && (voter != null || !heir.isAsking())
                 && stateMachine != null

@@ -1,7 +1,10 @@
 package pay.tessaly.cluster.route;
 
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
 
 /** A request that a {@link Router} has yet to answer. */
@@ -15,6 +18,10 @@ final class Call {
     final Consumer<Answer> reply;
     Circuit circuit;
     Predicate<Answer.Ok> turnedDown = _ -> false;
+    /** Of a read whose hold ends at a fixed time: its query, for the time that is left. */
+    @Nullable
+    LongFunction<Encodable> shortened;
+
     int sends;
 
     /** Copies that weren't refused. While there is one, nobody can say that the call changed nothing. */
@@ -52,6 +59,11 @@ final class Call {
 
     long startMs() {
         return deadlineMs - holdMs - Router.DEADLINE_MS;
+    }
+
+    /** How long the shard may hold its answer to a copy that leaves now. */
+    long holdLeftMs(long nowMs) {
+        return shortened == null ? holdMs : Math.max(1, startMs() + holdMs - nowMs);
     }
 
     int shard() {

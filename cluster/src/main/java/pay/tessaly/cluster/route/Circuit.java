@@ -31,6 +31,7 @@ final class Circuit {
     private final Loop loop;
     private final View view;
     private long answers;
+    private long answeredMs = Long.MIN_VALUE;
     private long newestWriteAnswered = -1;
     private long newestReadAnswered = -1;
     private long slowestMs;
@@ -74,9 +75,14 @@ final class Circuit {
         return answers;
     }
 
+    long answeredMs() {
+        return answeredMs;
+    }
+
     void countAnswer(Call call, boolean carriedOut) {
         answers++;
         long nowMs = loop.recentMs();
+        answeredMs = nowMs;
         if (!call.isHeld() && (nowMs - call.startMs() >= slowestMs || nowMs >= slowestUntilMs)) {
             slowestMs = nowMs - call.startMs();
             slowestUntilMs = nowMs + MEMORY_MS;

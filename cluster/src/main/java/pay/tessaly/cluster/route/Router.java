@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -100,6 +101,13 @@ public final class Router {
         admit(start(Message.Type.READ, shard, query, holdMs, reply));
     }
 
+    /** Like {@link #read}, but the hold doesn't start again with a new leader: each copy's query is made for the time that is left. */
+    public void await(int shard, LongFunction<Encodable> query, long holdMs, Consumer<Answer> reply) {
+        Call call = start(Message.Type.READ, shard, query.apply(holdMs), holdMs, reply);
+        call.shortened = query;
+        admit(call);
+    }
+
     /** Asks one replica, once. */
     public void fetch(int shard, String address, Encodable request, Consumer<Answer> reply) {
         send(start(Message.Type.FETCH, shard, request, 0, reply), address);
@@ -180,11 +188,13 @@ public final class Router {
         call.undecided++;
         call.address = address;
         call.sentMs = loop.recentMs();
-        call.overdueAtMs = call.sentMs + call.holdMs + OVERDUE_MS;
+        long holdMs = call.holdLeftMs(call.sentMs);
+        byte[] body = call.shortened != null && holdMs < call.holdMs ? encode(call.shortened.apply(holdMs)) : call.body;
+        call.overdueAtMs = call.sentMs + holdMs + OVERDUE_MS;
         call.firstLaterId = nextId;
         call.answersSeen = call.circuit.answers();
         int caller = relayed ? reactor + RELAYED : reactor;
-        Encodable message = out -> out.number(caller).number(call.id).raw(call.body, 0, call.body.length);
+        Encodable message = out -> out.number(caller).number(call.id).raw(body, 0, body.length);
         if (relayed) {
             relay.send(address, call.type, call.shard(), message);
         } else {
@@ -350,6 +360,7 @@ public final class Router {
 
     private void resendIfDue(Call call, long nowMs) {
         Circuit circuit = call.circuit;
+        long silentMs = nowMs - Math.max(call.sentMs, circuit.answeredMs());
         if (call.replicaId == Shard.NO_REPLICA_ID || call.replicaId != view.target(call.shard())) {
             route(call);
         } else if (nowMs >= call.overdueAtMs) {
@@ -361,10 +372,8 @@ public final class Router {
             } else {
                 circuit.openOnSilence(call.replicaId, OVERDUE_MS);
             }
-        } else if (!call.isHeld()
-                && call.answersSeen == circuit.answers()
-                && nowMs - call.sentMs >= circuit.patienceMs()) {
-            circuit.openOnSilence(call.replicaId, nowMs - call.sentMs);
+        } else if (!call.isHeld() && silentMs >= circuit.patienceMs()) {
+            circuit.openOnSilence(call.replicaId, silentMs);
         }
     }
 

@@ -85,6 +85,20 @@ class RouterTest {
     }
 
     @Test
+    void aSilenceCountsFromTheLastAnswerEvenIfThatCameAfterTheCallLeft() {
+        router.write(0, out -> out.number(2), answers::add);
+        loop.pass(100);
+        sent.removeLast();
+        answer(new Answer.Ok(new byte[1]));
+        sent.clear();
+
+        loop.pass(250);
+        assertThat(sent).isEmpty();
+        loop.pass(60);
+        assertThat(sent).extracting(Sent::address).containsExactly("b");
+    }
+
+    @Test
     void aClosedConnectionSendsProbesToTheOthersWhileTheyElect() {
         router.onConnectionClosed("a");
         loop.pass(25);
