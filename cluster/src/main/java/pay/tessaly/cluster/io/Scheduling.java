@@ -73,13 +73,13 @@ public final class Scheduling {
     }
 
     /**
-     * On a node with no core to spare, lets the calling thread take the core when it wakes, where it would wait out the
-     * compiler's time slice of some milliseconds. Its share of the CPU stays the same.
+     * Lets the calling thread take a busy core when it wakes, where it would wait out another thread's time slice of some
+     * milliseconds. Its share of the CPU stays the same.
      * It is only a hint: Linux before 6.12 ignores it, and a sandbox may refuse it.
      */
     public static void wakePromptly() {
         AttributeCalls calls = CALLS_BY_ARCHITECTURE.get(System.getProperty("os.arch"));
-        if (calls == null || !NO_SPARE_CORE) {
+        if (calls == null) {
             return;
         }
         FunctionDescriptor syscall = FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG);

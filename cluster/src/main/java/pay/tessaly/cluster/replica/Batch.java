@@ -15,7 +15,8 @@ import pay.tessaly.cluster.store.QuorumMark;
 
 /** Commands that commit as one log entry, after the leader's time of day, and the callers who wait for them. */
 public final class Batch {
-    private static final int FULL_BYTES = 256 << 10;
+    /** A shard commits one batch a round, so this is its ceiling on a busy node, whose rounds can take 100 ms. */
+    private static final int FULL_BYTES = 1 << 20;
 
     final long startedMs;
     private final Encoder commands;

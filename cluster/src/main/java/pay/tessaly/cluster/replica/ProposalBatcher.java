@@ -44,7 +44,7 @@ import pay.tessaly.cluster.store.QuorumMark;
  * over. A request that throws fails alone at first, or a caller who repeats it could keep the shard without a leader.
  */
 final class ProposalBatcher implements Leader {
-    private static final int MAX_QUEUED_BATCHES = 64;
+    private static final int MAX_QUEUED_BATCHES = 16;
     private static final int MAX_QUEUED_READS = 50_000;
     /** A shard with fewer commands and reads than this in a second is no burden even to a cold node. */
     private static final int BUSY_CALLS_PER_S = 500;

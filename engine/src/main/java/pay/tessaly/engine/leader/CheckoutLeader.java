@@ -48,6 +48,9 @@ public final class CheckoutLeader extends SagaLeader {
 
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
 
+    /** The oldest come first. Going through a whole backlog at each scrape would slow the shard that has to clear it. */
+    private static final int CHECKOUTS_FOR_LAG = 1000;
+
     private final Orchestrator orchestrator;
     private final CheckoutScreen screen;
     private final OutboxRelay relay;
@@ -102,6 +105,7 @@ public final class CheckoutLeader extends SagaLeader {
                 Metric.OUTBOX_LAG,
                 orchestrator
                         .postingCheckouts()
+                        .limit(CHECKOUTS_FOR_LAG)
                         .mapToLong(checkout -> wallMs - checkout.changedAtMs())
                         .reduce(0, Math::max));
     }
