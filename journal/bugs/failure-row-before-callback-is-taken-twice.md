@@ -13,4 +13,4 @@ No shard can tell whether another has booked a failure without a reference. So u
 
 **Cost.** One more look-up for each failure. A failure's row without a reference needs an operator, as it did.
 
-**Test.** `MatchingTest.andIsNotTakenAgainWithItsCallback` and `FileCheckTest.aFailuresRowMayBeAnUnknownOneThatIsResolved`.
+**Test.** `MatchingTest.andIsNotTakenAgainWithItsCallback` and `RowBreaksTest.eachPeriodGoesByItsOwnRows`.

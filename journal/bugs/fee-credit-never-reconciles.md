@@ -10,4 +10,4 @@
 
 **Cost.** The command reads the breaks whenever a row differs.
 
-**Test.** `FileCheckTest.aFeeThatCameBackAgreesWithItsResolvedBreak`.
+**Test.** `RowBreaksTest.eachPeriodGoesByItsOwnRows`.

@@ -12,4 +12,4 @@ The tests showed three false differences beside it. An unknown row with an opera
 
 **Cost.** With a period, the command reads every break. A row that is found in a later period than its own, as after an outage, shows as missing there, like any late posting.
 
-**Test.** `ReconcileCommandTest.aFileMustHaveTheRowsThatBecameBreaksInItsPeriod`, and `FileCheckTest`: `itMayHaveTheIdOfAnOperation` and `aFileMayHaveOnlyOneOfAnOperationAndItsResolvedFailure`.
+**Test.** `ReconcileCommandTest.aFileMustHaveTheRowsThatBecameBreaksInItsPeriod`, `RowBreaksTest.itExcusesNoOtherRowWithItsId` and `FileCheckTest.aFileMayHaveOnlyOneOfAnOperationAndItsResolvedFailure`.

@@ -10,4 +10,4 @@
 
 **Cost.** That older bug stays until the upgrade is done.
 
-**Test.** `WaitingPeerTest.aNodeOfTheOldReleaseCanRestartJustAfterAPeersDeath`.
+**Test.** None any more: since 0.5, no node runs beside one of 0.3.
