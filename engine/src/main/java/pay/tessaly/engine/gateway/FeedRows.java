@@ -141,7 +141,8 @@ public final class FeedRows {
     private static boolean isCurrency(String text) {
         boolean letters = text.length() == CURRENCY_CHARS;
         for (int i = 0; letters && i < CURRENCY_CHARS; i++) {
-            letters = text.charAt(i) <= 'z' && Character.isLetter(text.charAt(i));
+            char each = text.charAt(i);
+            letters = (each >= 'A' && each <= 'Z') || (each >= 'a' && each <= 'z');
         }
         return letters;
     }

@@ -12,9 +12,12 @@ public final class Ids {
     /** A table, since a processor can't foresee whether a random id's next character is a letter or a digit. */
     private static final boolean[] IS_ALLOWED = new boolean[1 << Byte.SIZE];
 
+    private static final boolean[] MAY_START = new boolean[1 << Byte.SIZE];
+
     static {
         for (char each = 0; each < Byte.MAX_VALUE; each++) {
-            IS_ALLOWED[each] = Character.isLetterOrDigit(each) || "_.-".indexOf(each) >= 0;
+            MAY_START[each] = Character.isLetterOrDigit(each);
+            IS_ALLOWED[each] = MAY_START[each] || "_.-".indexOf(each) >= 0;
         }
     }
 
@@ -26,7 +29,7 @@ public final class Ids {
 
     public static boolean isValid(Text text) {
         byte[] bytes = text.bytes();
-        if (text.isEmpty() || text.length() > MAX_ID_CHARS || !Character.isLetterOrDigit(bytes[text.from()] & 0xFF)) {
+        if (text.isEmpty() || text.length() > MAX_ID_CHARS || !MAY_START[bytes[text.from()] & 0xFF]) {
             return false;
         }
         boolean valid = true;
