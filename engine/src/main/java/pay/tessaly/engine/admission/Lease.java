@@ -16,8 +16,8 @@ import pay.tessaly.base.Encoder;
  * @param total the sum of their last reports
  */
 public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total) implements Encodable {
-    /** Voids, refunds, payouts and polls get this share however many checkouts there are. Polls get no more than it. */
-    private static final double MINOR_SHARE = 0.25;
+    /** Each lane of polls gets no more of the whole rate. */
+    private static final double POLL_SHARE = 0.25;
 
     /** This much is always divided evenly, so that no node has to wait for the owner. */
     private static final double EVEN_SHARE = 0.02;
@@ -76,7 +76,7 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total)
     }
 
     double perS(Priority lane) {
-        return Math.min(of(lane).perS, lane.isPoll() ? MINOR_SHARE * whole.perS : Double.POSITIVE_INFINITY);
+        return Math.min(of(lane).perS, lane.isPoll() ? POLL_SHARE * whole.perS : Double.POSITIVE_INFINITY);
     }
 
     /** @param own the node's part of {@link #total} */
@@ -86,18 +86,13 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total)
 
     /** Its share of the whole rate. */
     double shareOf(CallCounts own) {
-        double perS = (1 - EVEN_SHARE) * whole.perS;
-        double major = granted(Priority.MAJOR, total);
-        double minor = granted(Priority.MINOR, total);
-        double forMinor = Math.min(minor, Math.max(MINOR_SHARE * perS, perS - major));
-        double forMajor = Math.min(major, perS - forMinor);
-        return forMajor * part(granted(Priority.MAJOR, own), major)
-                + forMinor * part(granted(Priority.MINOR, own), minor)
-                + (whole.perS - forMajor - forMinor) / nodes;
+        double wanted = granted(total);
+        double perS = Math.min(wanted, (1 - EVEN_SHARE) * whole.perS);
+        return perS * part(granted(own), wanted) + (whole.perS - perS) / nodes;
     }
 
-    private double granted(List<Priority> some, CallCounts to) {
-        return some.stream().mapToDouble(lane -> granted(lane, to)).sum();
+    private double granted(CallCounts to) {
+        return Priority.ALL.stream().mapToDouble(lane -> granted(lane, to)).sum();
     }
 
     /** What the lane's own rate allows of what was wanted. */

@@ -21,8 +21,6 @@ public enum Priority {
     static final List<Priority> ALL = List.of(values());
     static final List<Priority> OPERATIONS = List.of(CAPTURE, SHOPPER_READ, AUTHORIZATION, VOID, REFUND, PAYOUT);
     static final List<Priority> SALES = List.of(CAPTURE, AUTHORIZATION);
-    static final List<Priority> MAJOR = List.of(CAPTURE, SHOPPER_READ, AUTHORIZATION);
-    static final List<Priority> MINOR = List.of(VOID, REFUND, PAYOUT, POLL, PAYOUT_POLL);
     static final List<Priority> POLLS = List.of(POLL, PAYOUT_POLL);
 
     /** A call is overtaken by those of the first rank for this long and no longer, so that none starves. */

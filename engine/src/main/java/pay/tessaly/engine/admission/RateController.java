@@ -59,7 +59,6 @@ final class RateController {
     private double taken;
     private double judged;
     private double refused;
-    private double excused;
 
     /** It goes on from an earlier owner's figures, which may be infinite. */
     RateController(double perS, double capacityPerS, double leastAmongStraysPerS) {
@@ -73,7 +72,7 @@ final class RateController {
         return perS;
     }
 
-    /** What the gateway has shown that it takes, if there is a limit. */
+    /** What the gateway took before the last cut, if there is a limit. */
     double capacityPerS() {
         return capacityPerS;
     }
@@ -83,11 +82,10 @@ final class RateController {
      *
      * @param taken of all that the rate covers
      * @param judged those whose refusals speak of this rate
-     * @param excusedShare the share of refusals that has another cause
      * @param lagMs how long after a cut refusals may still be of requests from before it
      * @param isOfMost whether most nodes took part. If not, refusals may go on for the others' excess
      */
-    record Round(long ms, long taken, long judged, long refused, double excusedShare, long lagMs, boolean isOfMost) {}
+    record Round(long ms, long taken, long judged, long refused, long lagMs, boolean isOfMost) {}
 
     void observe(Round round) {
         boolean showsCut = sinceCutMs > round.lagMs;
@@ -100,7 +98,7 @@ final class RateController {
             sample(round);
         } else {
             isSampling = round.refused > 0 || perS <= lastTakenPerS;
-            allowed = taken = judged = refused = excused = sampleMs = 0;
+            allowed = taken = judged = refused = sampleMs = 0;
         }
     }
 
@@ -111,12 +109,12 @@ final class RateController {
         taken += round.taken;
         judged += round.judged;
         refused += round.refused;
-        excused += round.judged * Math.max(strayShare, round.excusedShare);
         if (sampleMs < SAMPLE_MS || taken + refused < SAMPLE_REQUESTS) {
             return;
         }
         boolean isTest = 1000 * allowed / sampleMs <= Math.max(lastTakenPerS, MIN_PER_S / CUT);
         boolean takesNothing = taken <= FULL_SHARE * refused;
+        double excused = judged * strayShare;
         // Chance moves both this sample and the one that showed the share of strays.
         double deviation = Math.sqrt(2 + excused * (1 + Lease.part(judged, amongStrays)));
         double tolerated = excused
@@ -145,7 +143,6 @@ final class RateController {
             perS *= round.refused == 0 && round.judged > 0 ? 2 : 1;
             capacityPerS = perS;
         } else if (Double.isFinite(perS)) {
-            capacityPerS += Math.max(0, round.taken - capacityPerS * round.ms / 1000) * 1000 / GROWTH_MS;
             boolean isInUse = 2.0 * (round.taken + round.refused) >= perS * round.ms / 1000;
             perS *= isInUse ? StrictMath.exp(2.0 * sinceCutMs * round.ms / (GROWTH_MS * GROWTH_MS)) : 1;
         }

@@ -82,8 +82,7 @@ final class Ratekeeper {
         long sales = total.sum(SENT, Priority.SALES);
         long refusedSales = total.sum(REFUSED, Priority.SALES);
         long taken = total.sum(SENT, Priority.ALL) - refused;
-        whole.observe(new RateController.Round(elapsedMs, taken, sales, refusedSales, 0, lagMs, isOfMost));
-        double salesShare = Lease.part((double) refusedSales, (double) sales);
+        whole.observe(new RateController.Round(elapsedMs, taken, sales, refusedSales, lagMs, isOfMost));
         Limit[] limits = new Limit[lanes.size()];
         for (Priority each : Priority.ALL) {
             Lane lane = lanes.get(each.ordinal());
@@ -91,7 +90,7 @@ final class Ratekeeper {
                 long sent = total.get(SENT, each);
                 long own = total.get(REFUSED, each);
                 lane.rate.observe(
-                        new RateController.Round(elapsedMs, sent - own, sent, own, salesShare, lagMs, isOfMost));
+                        new RateController.Round(elapsedMs, sent - own, sent, own, lagMs, isOfMost));
             }
             double capacityPerS = each == Priority.SHOPPER_READ
                     ? bursts.capacityPerS(taken, refusedSales, elapsedMs)
