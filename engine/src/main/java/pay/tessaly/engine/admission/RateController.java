@@ -140,7 +140,10 @@ final class RateController {
         if (sinceCutMs >= LIFT_MS || (isDown && perS > MAX_PER_S)) {
             lift();
         } else if (isDown) {
-            perS *= round.refused == 0 && round.judged > 0 ? 2 : 1;
+            boolean isBack = round.refused == 0 && round.judged > 0;
+            // A sample that began in the outage would cut the rate to its floor again.
+            isSampling &= !isBack;
+            perS *= isBack ? 2 : 1;
             capacityPerS = perS;
         } else if (Double.isFinite(perS)) {
             boolean isInUse = 2.0 * (round.taken + round.refused) >= perS * round.ms / 1000;

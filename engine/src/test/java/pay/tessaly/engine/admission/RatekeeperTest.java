@@ -124,6 +124,25 @@ class RatekeeperTest {
         assertThat(startsHeldBack(40, 0.3)).isLessThan(10);
     }
 
+    @Test
+    void aStrayJustAfterAnOutageDoesNotBringItsLimitBack() {
+        run(60, 0, 0, 2);
+        for (int i = 0; i < 6; i++) {
+            report(2, 2);
+        }
+        report(2, 0);
+        report(3, 0);
+
+        assertThat(report(6, 1).whole().perS()).isGreaterThan(30);
+    }
+
+    private Lease report(int sent, int refused) {
+        CallCounts counts = new CallCounts();
+        counts.add(Count.SENT, Priority.CAPTURE, sent);
+        counts.add(Count.REFUSED, Priority.CAPTURE, refused);
+        return keeper.next(counts, 1, true, ROUND_MS, UNDECLARED);
+    }
+
     /** Of 300, those in which under 95% gets through in the second minute among strays. */
     private int startsHeldBack(int demand, double share) {
         int heldBack = 0;
