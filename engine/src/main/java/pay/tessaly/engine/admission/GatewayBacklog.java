@@ -61,7 +61,7 @@ final class GatewayBacklog {
         peakSettled.set(Math.max(peakSettled.perS(), settledPerS));
     }
 
-    void reserve(Priority lane, int calls) {
+    void reserve(Priority lane, double calls) {
         if (lane == Priority.AUTHORIZATION) {
             checkoutsSeen = Math.min(AVERAGE_OVER_CALLS, checkoutsSeen + 1);
             callsPerCheckout += (calls - callsPerCheckout) / checkoutsSeen;

@@ -27,7 +27,7 @@ public final class GatewayBudget {
     /** How much of a rate may be saved up. Checkouts save a second of their share, since a refused shopper doesn't ask again. */
     private static final double BURST_S = 0.05;
 
-    /** A run can fill a small gateway before any limit shows. So it starts at the first rate, and gains on what it sends up to the second. */
+    /** A run can fill a small gateway before any limit shows. So it starts at the first rate, and gains on its own pace up to the second. */
     private static final double RUN_FIRST_PER_S = 10;
 
     private static final double RUN_STARTED_PER_S = 150;
@@ -50,6 +50,7 @@ public final class GatewayBudget {
             .map(work -> new TokenBucket(work == Work.CHECKOUT ? 1 : BURST_S))
             .toList();
     private final TokenBucket runTokens = new TokenBucket(1);
+    private final DecayingRate grantedToRuns = new DecayingRate(1000);
     private Lease lease;
     private CallCounts unreported = new CallCounts();
     private CallCounts reported = new CallCounts();
@@ -210,7 +211,8 @@ public final class GatewayBudget {
             if (nowMs - RateController.LIFT_MS > heardMs && !lease.equals(declared.get())) {
                 adopt(declared.get());
             }
-            double payoutsPerS = backlog.sentPerS(Priority.PAYOUT);
+            grantedToRuns.pass(elapsedMs);
+            double payoutsPerS = grantedToRuns.perS();
             boolean hasStarted = lease.whole().isOn() || payoutsPerS >= RUN_STARTED_PER_S;
             runTokens.setRate(hasStarted ? Double.POSITIVE_INFINITY : RUN_FIRST_PER_S + RUN_GAIN * payoutsPerS);
             runTokens.refill(elapsedMs);
@@ -250,8 +252,34 @@ public final class GatewayBudget {
         }
     }
 
-    /** How many calls of work that can wait may be opened now, up to {@code wanted}. They are counted on. */
-    public synchronized int takeSpare(Work work, int wanted, long nowMs) {
+    /**
+     * How many calls of work that can wait may be opened now, up to {@code wanted}, if each may go to any of these gateways. They are counted on
+     * where such calls have lately gone, so that a gateway which gets none holds up no other.
+     */
+    public static int takeSpare(List<GatewayBudget> gateways, Work work, int wanted, long nowMs) {
+        int granted = gateways.stream()
+                .mapToInt(each -> each.spare(work, wanted, nowMs))
+                .min()
+                .orElse(0);
+        double allPerS =
+                gateways.stream().mapToDouble(each -> each.sentPerS(work.lane)).sum();
+        gateways.forEach(each -> each.countOn(work, granted, allPerS));
+        return granted;
+    }
+
+    private synchronized double sentPerS(Priority lane) {
+        return backlog.sentPerS(lane);
+    }
+
+    private synchronized void countOn(Work work, int calls, double allPerS) {
+        backlog.reserve(work.lane, allPerS < 1 ? calls : calls * Lease.part(sentPerS(work.lane), allPerS));
+        if (work == Work.RUN) {
+            runTokens.take(calls);
+            grantedToRuns.add(calls);
+        }
+    }
+
+    private synchronized int spare(Work work, int wanted, long nowMs) {
         advance(nowMs);
         double room = Math.min(
                 room(work, DEADLINE_SHARE * FINAL_WITHIN_MS / 1000).calls, roomAtPace(work.lane, 2 * work.patienceS));
@@ -259,10 +287,7 @@ public final class GatewayBudget {
         int granted = (int) Math.clamp(Math.ceil(Math.min(room, roomByRank(work))), 0, wanted);
         int ofShare =
                 (int) Math.clamp(Math.ceil(Math.min(room, work.share * capacityPerS() / peers(work.lane))), 0, wanted);
-        granted = granted == 0 && takeShare(work, ofShare) ? ofShare : granted;
-        runTokens.take(work == Work.RUN ? granted : 0);
-        backlog.reserve(work.lane, granted);
-        return granted;
+        return granted == 0 && takeShare(work, ofShare) ? ofShare : granted;
     }
 
     private record Room(double calls, String why) {

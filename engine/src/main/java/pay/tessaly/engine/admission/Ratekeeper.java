@@ -89,8 +89,7 @@ final class Ratekeeper {
             if (!each.isOfSale()) {
                 long sent = total.get(SENT, each);
                 long own = total.get(REFUSED, each);
-                lane.rate.observe(
-                        new RateController.Round(elapsedMs, sent - own, sent, own, lagMs, isOfMost));
+                lane.rate.observe(new RateController.Round(elapsedMs, sent - own, sent, own, lagMs, isOfMost));
             }
             double capacityPerS = each == Priority.SHOPPER_READ
                     ? bursts.capacityPerS(taken, refusedSales, elapsedMs)

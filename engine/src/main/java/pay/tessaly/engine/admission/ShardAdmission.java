@@ -134,10 +134,7 @@ public final class ShardAdmission {
         if (wanted <= 0 || (slow && loop.nowMs() < nextSlowStepMs)) {
             return 0;
         }
-        int granted = gateways.stream()
-                .mapToInt(gateway -> gateway.takeSpare(work, wanted, loop.nowMs()))
-                .min()
-                .orElse(0);
+        int granted = GatewayBudget.takeSpare(gateways, work, wanted, loop.nowMs());
         if (granted > 0) {
             nextSlowStepMs = loop.nowMs() + SLOW_STEP_MS;
         }

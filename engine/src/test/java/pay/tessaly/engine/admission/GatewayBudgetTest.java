@@ -19,6 +19,7 @@ class GatewayBudgetTest {
     private Lease declared = Lease.declared(0, 0, 0, 1);
     private final GatewayBudget budget = new GatewayBudget(() -> declared, () -> {}, -1);
     private final Ratekeeper keeper = new Ratekeeper(declared, declared);
+    private final List<GatewayBudget> payers = new ArrayList<>(List.of(budget));
     private Lease nextLease = declared;
 
     private void open(int calls, Priority service, State state) {
@@ -86,8 +87,8 @@ class GatewayBudgetTest {
             limitTo100();
             loop.nowMs++;
         }
-        assertThat(budget.takeSpare(Work.RUN, 1000, loop.nowMs)).isEqualTo(50);
-        assertThat(budget.takeSpare(Work.RUN, 1000, loop.nowMs)).isZero();
+        assertThat(GatewayBudget.takeSpare(payers, Work.RUN, 1000, loop.nowMs)).isEqualTo(50);
+        assertThat(GatewayBudget.takeSpare(payers, Work.RUN, 1000, loop.nowMs)).isZero();
         assertThat(capturesTaken(TIMEOUT_MS)).isBetween(100, 103);
         for (int i = 0; i < 150; i++) {
             assertThat(ask(Work.CHECKOUT)).isNull();
@@ -129,7 +130,7 @@ class GatewayBudgetTest {
         int opened = 0;
         for (long endMs = loop.nowMs + ms; loop.nowMs < endMs; ) {
             loop.nowMs += stepMs;
-            int granted = budget.takeSpare(Work.RUN, 500, loop.nowMs);
+            int granted = GatewayBudget.takeSpare(payers, Work.RUN, 500, loop.nowMs);
             List.of(Count.OPENED, Count.SENT, Count.ANSWERED, Count.SETTLED)
                     .forEach(count -> count(count, Priority.PAYOUT, granted));
             opened += granted;
@@ -143,6 +144,19 @@ class GatewayBudgetTest {
         assertThat(runFor(1000, stepMs)).isBetween(10, 50);
         runFor(15_000, stepMs);
         assertThat(runFor(stepMs, stepMs)).isEqualTo(500);
+    }
+
+    @Test
+    void aRunIsNotStalledByGatewaysThatGetNoneOfItsPayouts() {
+        runFor(130, 10);
+        payers.add(new GatewayBudget(() -> declared, () -> {}, loop.nowMs));
+        runFor(130, 10);
+        payers.add(new GatewayBudget(() -> declared, () -> {}, loop.nowMs));
+        runFor(15_000, 20);
+
+        assertThat(runFor(1000, 20))
+                .as("an untried gateway's window of 30 in each step")
+                .isEqualTo(1500);
     }
 
     @Test
@@ -169,7 +183,7 @@ class GatewayBudgetTest {
     void aNodeThatHearsNoOwnerKeepsItsShareForAWhile() {
         limitTo100();
         loop.nowMs += 30_000;
-        assertThat(budget.takeSpare(Work.RUN, 1000, loop.nowMs)).isEqualTo(50);
+        assertThat(GatewayBudget.takeSpare(payers, Work.RUN, 1000, loop.nowMs)).isEqualTo(50);
         loop.nowMs += 10_000;
         assertThat(ask(Work.CHECKOUT)).isNull();
         assertThat(budget.mustQueue(Priority.CAPTURE)).isFalse();
@@ -198,7 +212,7 @@ class GatewayBudgetTest {
         open(5000, Priority.PAYOUT, State.OVERDUE);
         open(130_000, Priority.PAYOUT, State.WAITING);
         assertThat(ask(Work.PAYOUT)).isNotNull();
-        assertThat(budget.takeSpare(Work.RUN, 1, 0)).isZero();
+        assertThat(GatewayBudget.takeSpare(payers, Work.RUN, 1, 0)).isZero();
         assertThat(ask(Work.CHECKOUT)).isNull();
     }
 
@@ -208,7 +222,7 @@ class GatewayBudgetTest {
         open(130_000, Priority.PAYOUT, State.WAITING);
         assertThat(ask(Work.REFUND)).isNull();
         assertThat(ask(Work.CAPTURE)).isNull();
-        assertThat(budget.takeSpare(Work.EXPIRY, 1, 0)).isOne();
+        assertThat(GatewayBudget.takeSpare(payers, Work.EXPIRY, 1, 0)).isOne();
     }
 
     private @Nullable String whyCrowded() {

@@ -85,6 +85,15 @@ class PayoutGatewayTest {
     }
 
     @Test
+    void aRunKeepsItsPaceBesideAGatewayThatHasNoMoney() {
+        IntStream.range(0, 1000).forEach(seller -> sellAt(USUAL, "s" + seller));
+        shop.call("PUT", "/v1/payout-runs/monday", "{\"currency\": \"USD\"}");
+        shop.world.time().passMs(9000);
+
+        assertThat(payoutsAt(USUAL).size()).isEqualTo(1000);
+    }
+
+    @Test
     void aRunDividesABalanceThatNoGatewayCoversAlone() {
         sellAt(USUAL, "a");
         sellAt(OTHER, "a");
