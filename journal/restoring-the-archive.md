@@ -64,3 +64,30 @@ Each row is one run of `scripts/drill.sh take-over RATE`, which kills and wipes 
 Add the promotion's reading of the feeds, which these runs lack. It took 13 s in one run at rate 3000 with a bucket, of 42 s in all.
 
 The replay is of the log since the last bases, so of about five minutes at most. It holds every shard's open work and balances at once, and may take 60% of the machine's memory for that. Fetching the history, copying it and indexing it grow with its length; a warm standby saves the fetching.
+
+### Two million checkouts, and the clients' backlog
+
+```sh
+WORKLOAD=workloads/marketplace.json BUCKET=URL RAMP_S=20 WARM_S=320 OUTAGE_S=130 CORES=3 scripts/drill.sh take-over 7000
+```
+
+The three nodes had 9 cores of a busy machine. The gateway and the load generator had 7, and the bucket was SeaweedFS on loopback. Each run lost its nodes with 2.17 million checkouts and 4.4 GB of history.
+
+| Build | Folders restored, s after the kill | Promoted | Generator's own lag at p99 | Audit | The time that all 32 CPUs waited for the host |
+| --- | --- | --- | --- | --- | --- |
+| Shortly before 338e1162 | 71 | 98 | Over 20 s | Cut short | Not noted |
+| 338e1162 | 73 | 99 | 30 s | **Failed:** 175,091 calls about marketplace orders were given up as overdue | 344 s |
+| 56b3b39a | 72 | 96 | 0.15 s | Only 238 holds of orders that no node has | 323 s |
+
+**A wrong guess: that the new nodes were slow because they were cold.** In the second run each refused 62,000 calls a second as "at its capacity", while its reactors were half idle.
+A marketplace order's calls are repeated each second until they succeed, so the outage had piled them up. That saturated the generator's two threads, which then sent in bursts, and [admission](admission.md) took each burst for overload.
+Both were changed before the third run, so we don't know how much each gave. Admission now ends an overload once its queue has slack, and the drill gives the generator half of its cores. The workload and the deadlines are the same.
+
+The failed audit also reported 50,120 lost orders, 194,725 wrong states and 79 legs with funds left pending. The examples that we read fit clients that had given up, and none recurred once no client did.
+An order that had only ever been refused counted as lost when its last read got 404. That was the audit's own fault, and is fixed.
+
+**The backlog still takes long.** In the third run the refusals ended about 85 s after the promotion, some 10 s before the first calls would have been overdue. In the first minute only 10 to 18% of new checkouts were accepted.
+In a shorter run with the same outage, each node refused 105,000 calls a second and took 4,900 captures of legs, with its reactors 75% busy. Captures and new orders are refused alike, although each order brings about four more captures.
+Letting captures go first might drain it sooner. That wasn't built.
+
+A promotion waits for the feeds, which a faulty gateway serves slowly: under this workload's faults, reconciliation was up to 107 s behind. In one short run that was promoted during them, `promote` gave up after about 20 s and asked to be run again. The drill now repeats it.

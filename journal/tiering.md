@@ -31,7 +31,7 @@ Ledger shards evict nothing. A statement walks a seller's entries backwards, one
 If a command does read a value that is gone, its replica takes that for damage. A peer sends the records, from the store if need be, and the log is replayed. So a missed case costs time and never an answer. Every simulation suite fails on it, and `UnenclosedCommandTest` covers the way out.
 
 **A wrong guess: that an open refund's checkout always has a newer, local record.** It doesn't if the refund began before the checkout ended. One of the first 12 seeds of `tiered-reconcile` found that, and such checkouts now stay.
-A child that is still copying doesn't know its parent's open refunds, so it can still take the repair for one.
+A child that is still copying doesn't know its parent's open refunds, so it evicts nothing. [A recovery's own commands](bugs/recovery-meets-evicted-checkout.md) were missed at first.
 
 ## Requests that wait
 
@@ -49,7 +49,7 @@ Each replica reads a segment back before it evicts it. That fetches the history 
 
 ## Limits
 
-- A split and a restore read all evicted history. A child that shared its parent's segments would avoid the first, and outlines in the store the second.
+- A split and a restore read all evicted history, and a child needs room for its half until it has taken over. A child that shared its parent's segments would avoid the first, and outlines in the store the second.
 - Reconciliation's findings commit together, so over about 500 that each need an evicted checkout of their own page would never fit the cache at once. That takes as many saved declines on old checkouts. It is reasoned, not seen.
 - What stays in an outline is decided once. Holds that were open then stay for good.
 - Nothing checks the store's old segments afterwards, but a drill into a new folder.
