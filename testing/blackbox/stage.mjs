@@ -10,13 +10,15 @@ import { Follower, gatewayOperations, listAll, receiveWebhooks, settlementFeed }
 
 const READERS = 48;
 const PROBES = 40;
+/** A webhook that an earlier release added doesn't get these. */
+const TYPES_SINCE_0_5 = ["checkout.authorized", "adjustment.posted", "run.finished"];
 /** A run that leaves more of its shoppers out was too light to prove anything. */
 const MAX_LEFT_OUT_SHARE = 0.05;
 
 /** Plays one scenario from the founding of its cluster to the last read, and gathers the evidence. */
 export class Stage {
   /** @type {Script} */
-  script = { steps: [], runs: [], planted: [], failed: [], oldUntil: 0 };
+  script = { steps: [], runs: [], planted: [], failed: [], oldUntil: 0, unsentTypes: [] };
   /** @type {Evidence["deliveries"]} */
   deliveries = [];
   #probes = 0;
@@ -96,6 +98,7 @@ export class Stage {
     traffic.optsIn = (scenario.optsIn ?? false) && !rig.isFoundedOn("0.2");
     traffic.alwaysResumes = scenario.throttles ?? false;
     await receiveWebhooks(rig, deliveries);
+    if (["0.2", "0.3", "0.4"].some((release) => rig.isFoundedOn(release))) script.unsentTypes = TYPES_SINCE_0_5;
     await rig.gateway("PUT", "/sim/weather", faulty(0.02));
     this.follow();
     const accountants = new Accountants(rig, this.journal, `${this.seed}/${this.name}`);
@@ -126,7 +129,7 @@ export class Stage {
     await step("webhooks catch up", () =>
       until("every event is delivered", 65, async () => {
         const delivered = new Set(deliveries.map(({ id }) => id));
-        return eventTail.items.every(({ id }) => delivered.has(id));
+        return eventTail.items.every(({ id, type }) => delivered.has(id) || script.unsentTypes.includes(type));
       }),
     );
     script.steps.push({ name: "no process ends by itself", problem: rig.deaths.join() || undefined });

@@ -176,6 +176,8 @@ export type Script = {
   ended?: string[];
   /** Until this time, a node may have run an older build. */
   oldUntil: number;
+  /** The types of event that the webhook must not get. */
+  unsentTypes: string[];
   /** Captures and refunds that failed late, as they were before. */
   failed: Operation[];
 };

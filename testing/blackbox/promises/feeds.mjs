@@ -62,10 +62,11 @@ export const FEED_PROMISES = [
   },
   {
     name: "Each event reaches the webhook, signed",
-    check({ evidence: { eventTail, deliveries } }, expect) {
+    check({ evidence: { eventTail, deliveries, unsentTypes } }, expect) {
       const deliveriesOf = group(deliveries, ({ id }) => id);
-      for (const { id } of eventTail.items) {
-        expect(deliveriesOf(id).length > 0 && deliveriesOf(id).every(({ signed }) => signed), id, deliveriesOf(id));
+      for (const { id, type } of eventTail.items) {
+        const [own, isDue] = [deliveriesOf(id), !unsentTypes.includes(type)];
+        expect(isDue ? own.length > 0 && own.every(({ signed }) => signed) : own.length === 0, id, type, own);
       }
     },
     spoil: ({ evidence }) => ({
