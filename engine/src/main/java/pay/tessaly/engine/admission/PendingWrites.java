@@ -201,8 +201,12 @@ public final class PendingWrites {
     /**
      * The baseline counts only once. Under load the quickest save takes a round, which is half of the wait that the room
      * allows, so twice the baseline would let each raise the other without end.
+     *
+     * <p>Nodes near their capacity work in large batches, which a few refusals don't shorten. So while little is refused,
+     * a save is taken to need the target delay at least.
      */
     private double room() {
-        return Math.max(MIN_ROOM, pacePerS() * (TARGET_DELAY_MS + baselineMs) / 1000);
+        double batchesMs = TARGET_DELAY_MS * (1 - refused.perS() / pacePerS());
+        return Math.max(MIN_ROOM, pacePerS() * (TARGET_DELAY_MS + Math.max(baselineMs, batchesMs)) / 1000);
     }
 }

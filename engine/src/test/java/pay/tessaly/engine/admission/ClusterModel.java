@@ -27,6 +27,7 @@ final class ClusterModel {
     private final double checkoutMs;
     private int roundTripMs;
     private int pauseMs;
+    private int batchMs;
     private int burstEveryMs = 1;
     private boolean retries;
     private double busyUntilMs;
@@ -45,6 +46,11 @@ final class ClusterModel {
     /** As the collector does, at random times. */
     void pauseEverySecond(int forMs) {
         pauseMs = forMs;
+    }
+
+    /** Each save waits up to so long for its batches, however few there are. */
+    void batchFor(int ms) {
+        batchMs = ms;
     }
 
     /** Clients that are short of CPU themselves send what has come due all at once. */
@@ -104,7 +110,7 @@ final class ClusterModel {
         }
         queue.sent();
         long doneMs = work(checkoutMs / 3) + 2L * roundTripMs + random.nextInt(roundTripMs + 1);
-        saves.add(new Save(queue, nowMs, doneMs));
+        saves.add(new Save(queue, nowMs, batchMs == 0 ? doneMs : doneMs + random.nextInt(batchMs)));
         return true;
     }
 

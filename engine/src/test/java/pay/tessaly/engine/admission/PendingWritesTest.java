@@ -2,6 +2,7 @@ package pay.tessaly.engine.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,15 +59,15 @@ class PendingWritesTest {
         ClusterModel node = warm(11_000, 5, 7000);
         node.retryRefusals();
         node.offer(22_000, 10_000);
-        for (int stalls = 0; stalls < 4; stalls++) {
+        double[] shares = new double[15];
+        for (int stall = 0; stall < shares.length; stall++) {
             node.stall(stallMs);
-            node.offer(7000, 1700);
+            shares[stall] = node.offer(7000, 1700).acceptedShare();
         }
 
-        for (int stalls = 0; stalls < 10; stalls++) {
-            node.stall(stallMs);
-            assertThat(node.offer(7000, 1700).acceptedShare()).isEqualTo(1);
-        }
+        // The first two still meet the overload's retries, and the next three their captures.
+        assertThat(Arrays.stream(shares, 2, 5)).allMatch(share -> share > 0.9);
+        assertThat(Arrays.stream(shares, 5, shares.length)).containsOnly(1.0);
     }
 
     @ParameterizedTest
@@ -79,6 +80,18 @@ class PendingWritesTest {
         node.offer(7000, 9000);
 
         assertThat(node.offer(7000, 18_000).acceptedShare()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 220})
+    void largeBatchesDoNotKeepAnOverloadAlive(int batchMs) {
+        ClusterModel node = warm(11_000, 1, 8000);
+        node.retryRefusals();
+        node.batchFor(batchMs);
+        node.offer(22_000, 2000);
+        node.offer(8000, 8000);
+
+        assertThat(node.offer(8000, 20_000).acceptedShare()).isGreaterThan(0.995);
     }
 
     @Test
