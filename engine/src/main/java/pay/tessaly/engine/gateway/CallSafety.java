@@ -450,13 +450,10 @@ final class CallSafety {
         return state instanceof FailedByOperator;
     }
 
-    /** A pause ends when a look-up can first be proof. The witness may be just short of that, so the pauses then grow anew. */
+    /** A pause ends when a look-up can first be proof. A look-up or its witness may just miss that moment, so the pauses then grow anew. */
     long shortenForProof(long pauseMs, long nowMs) {
         long leftMs = proofLeftMs(nowMs);
-        if (leftMs > 0) {
-            return Math.min(leftMs, pauseMs);
-        }
-        return doubt == Doubt.SEARCH_BEHIND ? Math.min(pauseMs, nowMs - provableAtMs() + 2 * SLACK_MS) : pauseMs;
+        return Math.min(pauseMs, leftMs > 0 ? leftMs : nowMs - provableAtMs() + 2 * SLACK_MS);
     }
 
     /** Why the call is still open, as far as that is more than having to wait its turn. */
