@@ -46,7 +46,7 @@ Three rules needed scripts of their own, and have their bugs in `old-leases.sh`.
 
 **Nodes without a replica.** They still waited 800 ms for a silent leader, so 11 of 60 seeds of `failover` had a write of 750 to 1,000 ms. Such a node now probes the other replicas when the leader's connection closes,
 or after twice its slowest recent answer, and 275 ms at least. While they elect, it doesn't follow their word back to the suspect, which would cost a probe's 250 ms. None of 120 seeds then had a write over 500 ms, and the suite's limit went from 2,000 to 780.
-Of 500 more seeds, two took 826 and 895 ms. In both a shard was due to be handed back to the victim, and by our reading a hand-over to a dead node takes the library's 700 ms to fail. That isn't fixed, and such seeds keep the old limit.
+Of 500 more seeds, two took 826 and 895 ms. In both a shard was due to be handed back to the victim, and by our reading a hand-over to a dead node takes the library's 700 ms to fail. That is [fixed for a crash](bugs/hand-over-to-crashed-node.md) but not for a silence, so such seeds keep the old limit.
 A reactor's very first call to a shard still waits 800 ms. It may be waiting for a connection, and in a large cold cluster probes would open two more. So about half of the suite's seeds read each path before their fault, and the others keep the old limit.
 
 ## On real processes
@@ -94,6 +94,33 @@ The rest ran there at 3f346a30, with no older build beside them. The CPUs waited
 | Added p99 in the rejoin | 52; 50 | 150 |
 | A rolling restart: added p99 | 58 | 150 |
 | `sale-node-down.json` at 25,000 on 12 cores: the p99 that its limit is on | 77 | 100 |
+
+### Every disruption in turn with 0.4.0
+
+Three rounds ran in turn on a machine of their own, with two clusters at a time on one disk. One played the restarts and then the freeze. The other played the lost node at 25,000, the crash and the step.
+The nodes had no ahead-of-time cache, and no audit showed a broken promise. The machine's time ran out before the new build's third crash, freeze and step.
+
+| Times in ms, each run in order | 0.4.0 | 338e1162 | Aim |
+| --- | --- | --- | --- |
+| A crash: slowest write within 1 s of it | 999; 1,530; 942 | 94; 152 | 300 |
+| Added p99 of checkouts submitted 1 to 10 s later | 169; 1,612; 189 | 43; 84 | 100 |
+| The same of all that ended then, inherited ones too | 2,288; 2,873; 2,433 | 1,802; 1,634 | |
+| The rejoin: added p99 | 139; 159; 283 | 47; 117 | 150 |
+| Its slowest write | 811; 361; 1,118 | 102; 378 | |
+| Refused in it | None; none; 0.011% | None | None |
+| A freeze: slowest write | 979; 943; 910 | 339; 439 | 450 |
+| A rolling restart: added p99 | 570; 1,762; 528 | **388**; 67; 89 | 150 |
+| Added p99 before it | 85; 100; 92 | 259; 33; 50 | |
+| Refused in it | 0.017%; 0.56%; 0.14% | None | None |
+| A step to 10,000 on new nodes: added p99 over 30 s | 821; 1,020; 2,634 | 89; 172 | 300 |
+| Refused in it | None; none; 1.1% | None | None |
+| `sale-node-down.json` at 25,000 on 12 cores | Fails all three | **Fails**; passes; **fails** | Passes |
+| Its added p99 while the node is down | 297; 3,349; 2,531 | **2,118**; 73; **154** | 100 |
+| Refused then | None; 41%; 2.5% | 1.6%; none; none | |
+| Seconds that the CPUs waited for the host, in the whole round | 16; 958; 34 | 912; 85; 2.7 | |
+
+In the first round the new build added 259 ms before any restart, so we put that round's misses down to the host. That doesn't explain the third round's 154 ms with a node down, since the CPUs hardly waited.
+It added 79 ms before the fault, where the round that passed added 50. The window starts 10 s after the crash, so the election has no part in it. Our guess is queueing at the eight cores that are left, but it wasn't profiled.
 
 **Each change by itself.** With early elections alone, one run on the shared machine had a slowest write of 232 ms, 1,928 at p99 with the inherited checkouts, and 112 in the rejoin. So the election gives the short wait.
 These runs can't tell what [taking calls over](inherited-calls.md) saves in time, beyond perhaps 100 to 200 ms for inherited checkouts. The builds also differ from 0.4.0 in their CPU for each checkout.

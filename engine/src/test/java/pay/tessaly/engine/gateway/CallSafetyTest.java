@@ -69,7 +69,8 @@ class CallSafetyTest {
         safety.onSent(KEY_SPOILED, false, 0);
         long dueMs = safety.shortenForProof(60_000, 0);
 
-        assertThat(safety.onLookedUp(NOT_FOUND, dueMs - 1, dueMs, WINDOW_MS, dueMs)).isNull();
+        assertThat(safety.onLookedUp(NOT_FOUND, dueMs - 1, dueMs, WINDOW_MS, dueMs))
+                .isNull();
         assertThat(safety.shortenForProof(4000, dueMs)).isEqualTo(500);
     }
 

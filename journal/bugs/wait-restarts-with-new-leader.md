@@ -1,0 +1,11 @@
+# wait-restarts-with-new-leader
+
+**Found by** a model-run drill, in which a request with `?wait=5` answered `pending` after 9 s.
+
+**Cause.** The router sent the same bytes to the new leader, so the hold began again. A hand-over 3 s into the wait made it last 8 s. After 4 s or more, the router's deadline came first, and the request showed the last state that it knew, which was the write's.
+
+**Fix.** `Router.await` makes each copy's query for the time that is left. A timer in the request would have ended the wait on time too, but with the old state.
+
+**Left.** While a shard has no leader at all, a wait still ends up to 4 s late, with the last state that it knew.
+
+**Test.** `LeaderChangeTest` hands over at ten moments of the wait. Without the fix nine were late, and the last two answered `pending` after 9.1 s.
