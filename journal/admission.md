@@ -54,7 +54,26 @@ These figures are the model's, for a node that saves 11,000 a second. It was off
 | The price: the worst save p99 in twenty lasting overloads of 1.03 to 2.1 times, ms | 461 | 425 | 522 |
 
 Pauses of 150 or 250 ms at random times, about one a second, still cost 1 to 17% at 85% load, since some come back to back.
-The ramp kept no log of its stalls, so that this was its cause is inferred from the model. In a traced ramp on another machine, no rule refused early: refusals began at 20,000 a second, with all three cores full and saves taking over 300 ms.
+We took this for the ramp's cause too, which was wrong: with it, another ramp refused 0.7 to 6% from 17,100 to 20,700.
+
+## Large batches are no queue
+
+We then ran a ramp whose nodes only counted what they would have refused, until a queue was 750 ms too long. From 18,700 a second, saves took 40 to 120 ms on average, and up to half of a second's requests found their queue beyond its room.
+The rule would have begun to refuse there. But the cluster kept up until 20,767, since that wait is its batches, and larger batches are cheaper. A few refusals don't shorten them, so refusals that had begun went on.
+
+The room now counts on saves of at least 100 ms, less the share that is refused. That makes it 200 ms in calm, and as tight as before once as much is refused as saved.
+The figures are the model's. Each p99 is the mean and the worst of eight runs, in ms.
+
+| Rule | Accepted after an overload, with batches of up to 220 ms | Save p99 at 1.03 times capacity | At 2.1 times | Other results |
+| --- | --- | --- | --- | --- |
+| Before | 62% | 419, 522 | 268, 307 | |
+| An allowance of 200 ms beside the silence | 63% | 407, 486 | 274, 325 | |
+| That, and 100 ms beyond the room that need no patience | 100% | 471, 556 | 273, 325 | |
+| The same, less the baseline | 99.9% | 393, 464 | 269, 316 | It learned a longer round trip too slowly, and three repairs of that failed |
+| **A larger room while little is refused** | 100% | 430, 520 | 273, 319 | A round trip that grows to 60 ms now refuses nothing |
+
+With it, a ramp refused nothing up to 21,900 a second, and its CPUs waited 0.6 s for the host. The ramp that had refused from 17,100 added about as much time at low rates, but shared its machine with a second cluster.
+`spike.json` at 9,000 on three cores passes, with 330 and 362 ms at p99 for submits and reads (1.2 s of waiting). Each is one run, with a clean audit.
 
 ## The nodes' own overload
 

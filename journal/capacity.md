@@ -13,6 +13,13 @@ The two builds ran in turn, three times each, under the newer build's tools. Eve
 762956da has the new [HTTP/2](http.md), [JSON](json.md), [index](key-index.md), [tick](tick.md) and [short records](short-records.md). 712f6a80 adds [checkouts as views](checkout-views.md), [the table of calls](calls-and-rounds.md),
 [the ledger on bytes](ledger-on-bytes.md) and [the rehearsal](rehearsal.md). Those entries have each change's own gain. The ramp waits for the rehearsal, which 0.4.0 lacks, so part of the later gain is a warmer JVM: in one pair it was 20,750 against 16,750.
 
-The run of 15,900 isn't the host's noise. It refused 5 to 8% at every step from 17,100 to 22,500, so it accepted far more than the capacity that it was given. Such a steady share suggests one node or shard that refuses early, and not a lack of CPU. It hasn't been traced.
+The run of 15,900 isn't the host's noise. It refused 5 to 8% at every step from 17,100 to 22,500, so it accepted far more than the capacity that it was given. Admission [took large batches for a queue](admission.md#large-batches-are-no-queue).
+Real orders also seemed to fall off steeply past their capacity, which was [mostly a misreading](cheap-refusals.md#real-orders).
 
-Nor has this: past their capacity, real orders fall off steeply. At the ramp's last step, 1d6a52d9 accepted only 34 to 53% of its capacity, where 0.4.0 accepted 46 to 83% of its own.
+## What is left
+
+At 17,000 a second, the node that reads the settlement feed spent 23 to 26 us a checkout on reconciliation, and the others 5 to 6, each scaled to three nodes. That is 11% of its core, so it sets the capacity. It reads no row twice.
+The rest of the profile is flat, and 99% of its samples in Java are in optimized code.
+
+The JVM's options were compared node by node, in two runs at that rate on a shared Xeon. The usual inlining, the serial collector and a longer prefetch for allocation each changed the stages by no more than their noise.
+The usual inlining doubled the compiler's share, and lengthened the rehearsal from 48 to 73 s.

@@ -33,4 +33,22 @@ The rest is, by our estimate, some 5 us for each refusal. Its share grows whenev
 
 That explanation of the idle time was wrong. [Once followers applied in spare time](calls-and-rounds.md), the nodes were 99% busy, and a run met the aim.
 
+## Real orders
+
+Past their capacity, real orders seemed to fall to 34 to 53% of it. That was probably a misreading: a ramp's `refused` counts each checkout that was refused once, and many get in on their second try.
+In two further ramps that reading gave about 40%, while the nodes really accepted about 75 to 80% of their capacity at twice the load. The collector's log showed no trouble, and the profile no cost of handshakes that stood out.
+
+These runs are `overload.json` with the `client` of `sale-real.json`, unless they say otherwise. Each had three one-core nodes, a second cluster on its machine, and a clean audit.
+
+| Base | Completed, of what the base would complete | After the load fell | The time that the CPUs waited for the host |
+| --- | --- | --- | --- |
+| 16,500 plain orders, from a ramp that [refused early](admission.md#large-batches-are-no-queue) | 136% | Passes | 0.7 s |
+| 11,400, from a ramp on that machine | 117% | Passes | 0.7 s |
+| 14,000, with the larger room, on another machine that had no ramp | **72%** | All accepted after 5 s, but a submit's p99 was **239 ms** | 1.2 s |
+
+In a profile, an accepted real order took 302 us beside four refusals, which we estimate at 7 us each. About 40 us go on releasing its funds 15 s later. A ramp has yet to pay much of that, so it overstates what the nodes can keep up.
+Two small costs were cut. Huffman codes are decoded in pairs, which takes 210 ns for a path in a loop, where it took 315. A line of the index's filter is read in one access and not eight, whose gain wasn't measured.
+
+## Tests
+
 The suite `flood` checks that a refused order is never saved, and that reads go on. Five other suites missed that planted bug in four seeds each.
