@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.Loop;
@@ -25,6 +26,7 @@ public final class MessageBatcher {
     private final View view;
     private final BiConsumer<String, byte[]> network;
     private final ArrayDeque<Encoder> spare = new ArrayDeque<>();
+    private final Pace pace = new Pace();
     private final Tick tick;
     private final Packets ofRaft;
     private final Packets ofCalls;
@@ -35,13 +37,17 @@ public final class MessageBatcher {
         this.view = view;
         this.network = network;
         tick = new Tick(loop);
-        ofRaft = new Packets(Pace.RAFT_MS);
-        ofCalls = new Packets(Pace.CALLS_MS);
+        ofRaft = new Packets(pace::raftMs);
+        ofCalls = new Packets(pace::callsMs);
         messages = new RateMeter(loop.nowMs());
     }
 
     public Tick tick() {
         return tick;
+    }
+
+    Pace pace() {
+        return pace;
     }
 
     public void send(String address, Message.Type type, int target, Encodable body) {
@@ -54,12 +60,12 @@ public final class MessageBatcher {
     }
 
     private final class Packets {
-        private final long paceMs;
+        private final LongSupplier intervalMs;
         private final Map<String, Encoder> byAddress = new LinkedHashMap<>();
         private long flushedMs = loop.nowMs();
 
-        Packets(long paceMs) {
-            this.paceMs = paceMs;
+        Packets(LongSupplier intervalMs) {
+            this.intervalMs = intervalMs;
         }
 
         void add(String address, Message.Type type, int target, Encodable body) {
@@ -83,6 +89,7 @@ public final class MessageBatcher {
             // Ticks have gathered the messages already.
             boolean isPaced =
                     Pace.appliesTo(view) && messages.perS(nowMs) >= BUSY_MESSAGES_PER_S && !tick.isGathering();
+            long paceMs = intervalMs.getAsLong();
             long waitMs = isPaced ? Math.clamp(flushedMs + paceMs - nowMs, 0, paceMs) : 0;
             flushedMs = nowMs + waitMs;
             if (waitMs > 0) {

@@ -76,12 +76,13 @@ public final class Relay {
         }
         calls.count();
         double perS = calls.perS(loop.nowMs());
-        double leastPerS = 1000.0 / Pace.CALLS_MS;
+        double leastPerS = 1000.0 / Pace.SHORTEST_CALLS_MS;
         double mostPerS = Math.min(
                 MAX_CALLS_PER_S,
                 leastPerS * DENSE_CALLS * view.placement().members().size());
         double slack = relaying ? HYSTERESIS : 1;
         relaying = perS * slack >= leastPerS && perS <= mostPerS * slack;
+        messageBatcher.pace().follow(relaying ? monitor.usualRoundTripMs() : 0);
         return relaying;
     }
 

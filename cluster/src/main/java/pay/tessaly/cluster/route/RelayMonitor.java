@@ -20,6 +20,7 @@ final class RelayMonitor {
     private static final double SLOW_FACTOR = 2;
     private static final double SLOW_MARGIN_MS = 30;
     private static final double NEWEST_WEIGHT = 0.3;
+    private static final double NEWEST_WEIGHT_AMONG_ALL = 0.05;
 
     private static final class Peer {
         long pingedMs;
@@ -39,6 +40,7 @@ final class RelayMonitor {
     private final String self;
     private final Consumer<String> ping;
     private final Map<String, Peer> peers = new HashMap<>();
+    private double usualRoundTripMs;
 
     RelayMonitor(String self, Consumer<String> ping) {
         this.self = self;
@@ -69,6 +71,11 @@ final class RelayMonitor {
         return !watch(address, nowMs).isSilent(nowMs);
     }
 
+    /** A moving average over all that it pings. */
+    double usualRoundTripMs() {
+        return usualRoundTripMs;
+    }
+
     private Peer watch(String relay, long nowMs) {
         Peer peer = peers.get(relay);
         if (peer == null) {
@@ -89,6 +96,7 @@ final class RelayMonitor {
             double weight = peer.isSilent(nowMs) ? 1 : NEWEST_WEIGHT;
             peer.roundTripMs += weight * (nowMs - pingedMs - peer.roundTripMs);
             peer.answeredPingMs = pingedMs;
+            usualRoundTripMs += NEWEST_WEIGHT_AMONG_ALL * (Math.min(nowMs - pingedMs, SILENT_MS) - usualRoundTripMs);
         }
     }
 }
