@@ -35,6 +35,10 @@ decoded its legs and steps into objects and strings, on three replicas, and enco
 | The view from bytes (dd637e42) | 3.01 | 3.51 | 0.96 | 5,444; 1,625 |
 | Strings checked as they are copied (a87740d0) | 2.99 | 3.47 | 0.90 | 5,372; 1,649 |
 
+**`Captured` by itself.** `Orchestrator` takes its ids from the command's bytes, beside the general path that makes an `Outcome` of each. Both end in `Step.settle` and `Checkout.follow`, which have the rules.
+In a loop like that one, a follower took 4.03, 3.72 and 3.49 us with it, and 5.13, 4.88 and 4.51 without, side by side. On a much busier machine it was 4.28, 5.18 and 5.30 against 5.14, 5.39 and 5.46.
+It also allocates 1.1 to 1.7 KB less on each replica, so it stays.
+
 **In three one-core nodes.** These are us for an accepted checkout, by `./tpay bench --stages`, one audited run each. Other stages were changed in the same hours. HTTP's was hardly touched, and is given to compare with.
 
 | Build | Workload and base | Sagas' apply | Outbox | API | Route and key | HTTP | The time that the CPUs waited for the host, ms |

@@ -50,6 +50,12 @@ An overloaded run also pays for its refusals in the first three columns, which f
 | `Metadata` as bytes, and deferrals by leg | Decoding real orders went from 22 to 11 us, over all stages. It is why the last row's apply is lower |
 | `Encoder.text` by one copy | In a loop, 47 to 20 ns for a UUID, but 13 to 15 ns for eight characters |
 
+## A gateway's answer without a tree
+
+`JsonFields` keeps an answer's known fields by their places. `JsonReader` fills it, so the tokens, checks and limits are the tree's, and only the loop over the outer object is its own.
+In a loop on a busy machine, reading a capture's answer of 249 bytes and its fields took 666, 450 and 691 ns that way. Through the tree it took 1,051, 940 and 1,123. A checkout has 4.75 answers, so it saves about 2 us, and stays.
+Its own hash is gone (f2e6dcd8), since `ByteHash` does the same.
+
 ## What is checked
 
 `JsonFuzzTest` compares both directions with Jackson, and agreed with it on 300,000 random and damaged texts. It found one difference on the way: half of a surrogate pair in a name, which is now refused.
