@@ -56,17 +56,37 @@ The model is `RatekeeperTest`. "Held back" counts the starts of 300 in which str
 | The oldest refused call goes first | 45 refunds that are always refused took every turn | It only pauses less |
 | An owner shares the rate among those that it hears | When the first half of 100 nodes died, they hid the rest from every new owner. Each took the whole rate, and 56% of the capacity was used | An owner's neighbours head its tree, and one that hears few waits 6 s |
 | That wait is 6 s | When half of 12 nodes died, 5 seeds of 10 used under 85% of the capacity, and one 80%. For a time the test hid this by killing only a third | It is 3 s, and half die again: 30 seeds used 89 to 96%. A side that is cut off now takes the whole rate 3 s sooner |
-| Before the upgrade, each node runs the same test for strays | The old mistake: 55 to 62% refused in 3 seeds of 6 | Alone it takes five vain cuts: 6.2% on average. Raising the suite's limit to 15% after a seed had 10.5% was a mistake. It is 10% again, which [3 seeds of 30 exceed](bugs/nodes-overrun-gateway-before-upgrade.md) |
+| Before the upgrade, each node runs the same test for strays | The old mistake: 55 to 62% refused in 3 seeds of 6 | Alone it takes five vain cuts: 6.2% on average. Raising the suite's limit to 15% after a seed had 10.5% was a mistake. It is 10% again, which 3 seeds of 30 exceeded until [the nodes shared the budget](bugs/nodes-overrun-gateway-before-upgrade.md) |
 | Only the calls' pauses slow a node until the first lease | A burst of captures went out three times: 15 to 18% refused, and `capture-burst` failed 3 seeds of 12 | Spreading first repeats over 2 s failed 3 of 24, and all requests 1 of 24. Over 4 s, none of 16 |
 | Checkouts have no share | They queued behind such a burst, and 7% were refused | They get a quarter |
 | A shopper's read keeps its place in the queue | 800 that were queued under a first, high estimate kept checkouts out: 4 seeds of 12 | It steps back to the polls: none of 24 |
 
+## Which rules are needed
+
+Each was switched off at 13d4254b. The last three rows were switched off together.
+
+| Without | Result | It was |
+| --- | --- | --- |
+| A slow lane's own pace | 198 to 725 refunds were late, in 6 seeds of 6 | Kept |
+| Hurrying the oldest refused call | One refund was late in 2 seeds of 6 | Kept |
+| A lane's floor of 50 among strays | The test of a limit on refunds failed 6 seeds of 6 | Kept |
+| A refused capture going first | Its test failed 6 seeds of 6 | Kept |
+| Spreading calls out before the first lease | `capture-burst` passed 9 seeds, but with 7.0% refused, against 3.5% in 5 | Kept |
+| One cut as proof in a retest | Two cases of `RatekeeperTest` failed | Kept |
+| Ranking often declined reversals as polls | Its test passed 6 seeds, which doesn't show what they would cost at a full gateway | Kept |
+| A wider window for work that yields | A run got 30 places in the queue, of its 50 | Kept |
+| Dividing the shares by rank; excusing a lane's refusals by the checkouts' | Nothing failed | Deleted in d94328bc |
+| Raising the known capacity between cuts | Nothing failed | Deleted in d94328bc |
+
+After that, seeds 4001 to 4040 of `payout-run`, `pending-payouts`, `waiting-crowd` and `capture-burst` passed, and 20 each of `brownout`, `lost-owner` and `declared-rate`. `stray-refusals` had [a rare failure](bugs/strays-bring-the-limit-back.md).
+
 ## Costs
 
-- **Size.** We expected to halve the code, and didn't. With the scheduler, it had 2,164 lines and 96 named constants, and has 1,772 and 42, besides the table in `Work`. The detectors' 823 lines became about 260, but the lease and its rounds take about 290,
+- **Size.** We expected to halve the code, and didn't. With the scheduler, it had 2,164 lines and 96 named constants, and has 1,852 lines. It had 1,772 and 42 before the slow start of runs and the watch for bursts came back. The detectors' 823 lines became about 260, but the lease and its rounds take about 290,
   and the queue, the slow start, the backlog of an outage and the scheduler's meters stay.
 - **The rule of admission has four paces:** the leased rate, a slow lane's, the node's own lately, and its best before an outage. A gateway that is silent, or has refused nothing, shows no rate.
-- **More nodes than calls a second.** Each idle node may send one request at once. So 1,000 nodes [overrun a gateway of 100 a second](bugs/many-nodes-overrun-small-gateway.md), and that test is expected to fail.
+- **More nodes than calls a second.** While such a rate is used up, [calls wait for the owner](bugs/many-nodes-overrun-small-gateway.md).
+- **Reads of the feed and checks of identity are outside the budget.** Queueing the feed's reads ahead of the polls passed 9 seeds of `declared-rate`. It wasn't kept, since at a small gateway they could take the polls' whole share. They need a lane of their own.
 - **Under a declared rate every call takes the node's lock and queue.** That wasn't timed.
 
 ## What is admitted

@@ -1,18 +1,32 @@
 # nodes-overrun-gateway-before-upgrade
 
-**Open.** **Found by** the simulation's suite `brownout-before-upgrade`.
+**Found by** the simulation's suite `brownout-before-upgrade`.
 
-**How it shows.** A cluster that is still at the feature level of 0.4 gets three times the load that its gateway takes. At most 10% of its calls should be refused.
+**How it showed.** A cluster that was still at the feature level of 0.4 got three times the load that its gateway takes. Seeds 12, 15 and 26 of 30 had 11 to 12% of their calls refused, where 10% are allowed. A model of 30 nodes had 82%.
 
-| Run | Seeds | Calls refused |
-| --- | --- | --- |
-| `brownout-before-upgrade` | 1 to 30 | 7.0% on average. Seeds 12, 15 and 26 fail, with 12.2%, 11.6% and 11.3% |
-| `ManyNodesBudgetTest`'s model, 12 nodes at 100 calls a second | 1 to 10 | 16 to 39%. The whole capacity was used, and the slowest checkout took 28 s |
-| The same with 30 nodes | 1 | 82%. One checkout took 47 s, and 330 were still open 15 s after the load ended |
+**Cause.** The [budget](../gateway-budget.md) had no common owner until the level rose, so each node learned a limit alone. In seeds 12 and 26, five and four nodes kept cutting each other down to about their floor of 8 requests a second,
+at a gateway of 50. In seed 15 one took its peers' excess for stray refusals, and lifted its limit.
 
-**Cause.** The [budget](../gateway-budget.md) has no common owner until every node runs 0.5, so each node learns a limit alone. It can take its peers' excess for stray refusals, and it never goes
-below 8 requests a second, which on 13 nodes is more than this gateway takes. That comes from reading the code: the failing seeds weren't traced.
+**Fix.** The nodes that run 0.5 share the budget at once. It is soft state, and 0.4 ignores a question on a topic that it doesn't know, so this message needn't wait for the level. The same 30 seeds pass, with 5.2% refused on average.
 
-**What was tried.** A node alone needs five vain cuts, not two, before it lifts its limit. That removed the suite's runs with 55 to 62% refused.
+The suite now has no node that limits itself alone. So the limiter of 0.4.0 was put into `ManyNodesBudgetTest`'s model once, with a gateway of 100 calls a second and seeds 1 to 4:
 
-**Tests.** `ManyNodesBudgetTest.fewCallsAreRefusedBeforeTheUpgrade` is the second row, and is expected to fail. The suite keeps its limit of 10%, so about one seed in ten fails.
+| Nodes | Of which run 0.4 | Calls refused before | After |
+| --- | --- | --- | --- |
+| 12 | 0 | 18 to 30% | 3 to 4% |
+| 12 | 4 | 17 to 27% | 7 to 9% |
+| 12 | 9 | 14 to 35% | 12 to 16% |
+| 12 | 12 | 18 to 34% | |
+| 30 | 0 | 78 to 82% | 3 to 5% |
+| 30 | 10 | 77% | 11 to 18% |
+| 30 | 15 | 69 to 73% | 24 to 55% |
+| 30 | 25 | 63 to 65% | 46 to 59% |
+| 30 | 30 | 49 to 63% | |
+
+Four real nodes of 0.4.0 were also restarted as 0.5, one in each 35 s, at three times their gateway's capacity. The audit was clean, and 5.8% of the calls were refused.
+
+**What failed.** An owner that heard most nodes still took the excess of the old ones for strays: 30 to 63% refused, with 10 old nodes of 30. Below the level it now needs five vain cuts unless it hears all.
+
+**What is left.** Many nodes of 0.4 overrun a small gateway as they always did. With 15 of 30 upgraded, one seed still had 226 checkouts open 15 s after the load ended.
+
+**Tests.** The suite, and `ManyNodesBudgetTest.fewCallsAreRefusedBeforeTheUpgrade`.

@@ -25,6 +25,6 @@ A planned hand-over could leave a pass unreported too. `aRefusedCaptureDoesNotWa
 who passed at that moment were still waiting a minute later. The old leader answered such a callback and never committed it. With the leaders in place the test passed 20 seeds, and with refused captures
 at the end of the queue it had 263 to 307 late. The lost callback was [a bug of its own](hand-over-loses-answered-callback.md), and since its fix the test meets hand-overs again.
 
-**With a declared `rate`,** the [budget](../gateway-budget.md) bounds the crowd from the first shopper on. It has also replaced `RefusalBursts`, since one node's refusals now count for all.
+**With a declared `rate`,** the [budget](../gateway-budget.md) bounds the crowd from the first shopper on. Its owner also watches for bursts in place of `RefusalBursts`, so one node's refusals count for all.
 
-**Tests.** `GatewayBudgetTest.aBurstOfRefusalsBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeADeclaredLimitShowedEndsInTime`. Without a declared rate, `aCrowdFromBeforeTheLimitShowedEndsInTime` is expected to fail.
+**Tests.** `GatewayBudgetTest.aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeADeclaredLimitShowedEndsInTime`. Without a declared rate, `aCrowdFromBeforeTheLimitShowedEndsInTime` is expected to fail.

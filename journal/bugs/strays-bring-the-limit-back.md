@@ -26,4 +26,12 @@ And what the trials showed of a real overload outlasts it. In seed 2143 of `stra
 
 **Fix.** With [one budget](../gateway-budget.md), a test has the whole cluster's calls. At 40 calls a second among 30% strays, 4 starts of 300 are held back, where 85 were.
 
+**Three rarer forms** showed with more seeds.
+
+| Cause | Seen in | Change |
+| --- | --- | --- |
+| The bar for a first limit made no allowance for chance in its 12% | 4 seeds of 64, with 10% strays at 20 calls a second | It does now: none of 64 |
+| A sample that began in an outage was ended by a stray, and cut the rate to its floor | Seed 4003 of `stray-refusals` | A round without refusals starts a new sample. Keeping the count of vain cuts for longer was no better in the model |
+| The minute's retest took 24 calls for the share of strays: 24%, where it was 40% | Seed 4056, the only one of 4001 to 4100. It accepted 93% of the checkouts | **Open.** Keeping the last minute's share, in so far as chance explains the difference, passed all 100 |
+
 **Tests.** `RatekeeperTest.straysThatFollowOverloadSeldomBringTheLimitBack` and `norDoTheyAtAShopWithFewCalls`, and `RareSeedsTest.anOverloadThatHasEndedDoesNotMakeStraysPassForOne`.
