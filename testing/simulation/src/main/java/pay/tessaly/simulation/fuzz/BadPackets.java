@@ -32,6 +32,9 @@ public final class BadPackets implements Scenario {
         }
         Message message = time.any(messages);
         byte[] body = message.body().rest();
+        if (body.length == 0) {
+            return new byte[0];
+        }
         int kept = time.random().nextInt(body.length);
         time.count("malformed " + message.type() + " letters", 1);
         return out.number(time.chance(0.05) ? Byte.MAX_VALUE : message.type().ordinal())
