@@ -122,5 +122,23 @@ The nodes had no ahead-of-time cache, and no audit showed a broken promise. The 
 In the first round the new build added 259 ms before any restart, so we put that round's misses down to the host. That doesn't explain the third round's 154 ms with a node down, since the CPUs hardly waited.
 It added 79 ms before the fault, where the round that passed added 50. The window starts 10 s after the crash, so the election has no part in it. Our guess is queueing at the eight cores that are left, but it wasn't profiled.
 
+One more crash ran at 739fa22f on a busy, shared machine, whose eight CPUs waited 17 s for the host. Its slowest write took **315** ms. It added 49 ms at p99 from 1 s later and 90 in the rejoin, and refused nothing.
+
 **Each change by itself.** With early elections alone, one run on the shared machine had a slowest write of 232 ms, 1,928 at p99 with the inherited checkouts, and 112 in the rejoin. So the election gives the short wait.
 These runs can't tell what [taking calls over](inherited-calls.md) saves in time, beyond perhaps 100 to 200 ms for inherited checkouts. The builds also differ from 0.4.0 in their CPU for each checkout.
+
+## New seeds
+
+Each suite ran 2,000 seeds at 739fa22f, from 43000001. An earlier sweep, at 338e1162, had found [a stalled copy](bugs/copy-waits-for-dead-leader.md), [a late proof](bugs/proof-just-missed-pauses-long.md), and a router that waited 800 ms if any answer had come after its call left. No seed lost anything or gave a wrong answer.
+
+| Suites | Failed | Why |
+| --- | --- | --- |
+| `elections`, `five-elections`, `close-calls`, `close-calls-0.4`, `five-close-calls`, `round-close-calls`, `stale-leader`, `false-alarms`, `split-in-a-lease`, `proof-after-lease`, `handed-proofs`, `aged-calls`, `early-captures`, `leader-bugs`, `slow-disks`, `slow-follower`, `faults`, `tick-faults` | None | |
+| `crashed-proofs` | 1 | The late proof's second form. With its fix, none of those seeds fails |
+| `failover` | 1 | A node still named the lost leader after 500 ms. Its replica had just restarted from a copy, and by our reading it went by the directory's report |
+| `node-health` | 2 | An impaired node gave catching up as its reason, and not its clock. A healthy one showed `slow_disk` at 26 ms, and wasn't impaired |
+| `no-slow-node` | 2 | When all disks turned slow, the first nodes to notice gave their leaders up |
+| `slow-node` | 8 | In four, a healthy node was impaired for 31 ms on its network, where the margin is 30. In four, a node with a shared CPU still led after 10 s. Five of the eight fail at 338e1162 too |
+| `relay-faults` | 3 | The simulation's forger threw on a message with no body. That is fixed, and the one seed that was run again passes |
+
+The failures of `failover` and of the three health suites aren't fixed. `warming-up` and `packets-24` passed only 24 seeds each, at 338e1162.
