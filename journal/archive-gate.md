@@ -23,7 +23,7 @@ The prototype also let reads of balances through. They wait here, since a restor
 ## What it costs
 
 [The trailing archive's entry](trailing-archive.md#both-kinds-measured) has the figures for a folder. On 8 cores that the nodes shared with the load generator and the gateway, both sides of the comparison missed 100 ms at 5,000 a second: 106 ms without the archive, and 176 with it.
-The added time grows with the load on the reactors, likely because an entry crosses threads five times on its way to the store and back. That wasn't profiled, and nothing has run at 25,000 a second.
+The added time grows with the load on the reactors, likely because an entry crosses threads five times on its way to the store and back. That wasn't profiled. [The runs at 25,000 a second](trailing-archive.md) came later.
 
 ## A store that is down
 

@@ -16,7 +16,21 @@ About fifty places on a checkout shard read the history synchronously, most of t
 A record's value is fetched only when it is asked for. So checks that a key exists, or is of some kind, or is the latest, needed no change, and even a new id whose hash collides reads nothing from the store.
 
 The price is the saving. The aim was a fifth of the disk with 90% evicted. [The runs](#what-it-saves-and-costs) gave 2.9 and 2.5 times less with 82% and 79% evicted, which works out at about 3.5 and 3 times at 90%.
-Outlines took 13 to 14% of the evicted history, and the index 7 to 12%. An outline holds the search index, the refunds and random ids; how it divides among them wasn't measured.
+Outlines took 13 to 14% of the evicted history, and the index 7 to 12%. **With 90% evicted, a later run gave 3.5 times, so the aim is missed.**
+That was `RAMP_S=15 WARM_S=110 HOLD_S=128 CORES=2 scripts/drill.sh tiering 8000` at b56713ee, with a folder. A node's checkout shards went from 236 to 68 MB, and a rebuilt node's from 240 to 72. Its 10,000 refunds of old orders read nothing evicted in `apply`.
+
+| What stays, counted in 70 MB of `sale.json`'s history | Share of that history | Could it leave? |
+| --- | --- | --- |
+| The search index | 8.7% | Every search would then fetch a page for each 16 MB of history |
+| The index of ids | 7.2% | New ids would need the store |
+| The outlines' keys, compressed | 5.2% | Rebuilds would need the store |
+| Refunds, their checkouts' new records, declines and the audit log | 2.5% | More commands would have to enclose them |
+
+By these shares, evicting both the first and the last would give 4.9 times. So nothing was changed.
+
+**In that run, 1,018,755 new ids came with 38 fetches, where the aim is none.** All fell in the sale's first 27 s, just after a rebuild had moved the leaders. The 800,000 ids after that came with none.
+A new leader reads up to 16 MB again for its search index, and only 7 MB of each shard were local. That is the likely cause, but it wasn't traced.
+An earlier run, on cores so overloaded that its first sale failed the audit and nodes kept giving up their leaders, made 9,979 fetches beside 1.06 million new ids. Neither was traced.
 
 Ledger shards evict nothing. A statement walks a seller's entries backwards, one read each, `verify` reads each replica's own copy, and accounts live in that history. Each would need a design of its own.
 

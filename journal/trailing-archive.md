@@ -66,3 +66,22 @@ So waiting for a bucket misses the goal of 100 ms added, even on loopback, since
 `scripts/drill.sh trailing 6000` kills all nodes during the sale. In one run with that bucket and two cores a node, the last cut was 0.4 s old.
 
 A busy node writes up to 200 small files a second, or about 20 objects to a bucket. A new leader uploads a base before it answers: with `sale-node-down.json` at 1,000 a second, the slowest write around a killed node took 0.85 s, and 0.75 s without an archive.
+
+### At 25,000 a second
+
+Each row is one run of `sale.json` cut to 60 s, at b56713ee, measured from second 30. The nodes had 12 cores of a busy machine and the tools 4. SeaweedFS shared other cores with builds and tests. Every checkout was accepted, and no audit found anything.
+
+| Archive | Added, p50 / p99 ms | Nodes' CPU for a completed checkout, us | The time that all 32 CPUs waited for the host |
+| --- | --- | --- | --- |
+| None | 25 / 220 | 305 | 11 s |
+| A folder | 40 / 105 | 343 | 44 s |
+| A bucket, trailing | 30 / 98 | 348 | 41 s |
+
+**The folder missed both aims:** 100 ms at p99, and 10% more CPU, of which it took 12%. An earlier run under the profiler had 48 / 338 ms. The run without an archive had the worst p99 of the table,
+so the machine's noise is larger than the 10% by which a trailing archive's p99 may differ, and these runs don't settle that.
+
+In the profile the archive took 21 of 277 us for an accepted checkout: 7 for zstd, 8 for the folder's files, and 6 for the rest. A longer interval for a folder, or a quicker level for the log, might save a few. Neither was tried.
+
+**`scripts/drill.sh trailing 25000` lost 11.0 s in its one run with that bucket, where the aim is 5.** Heavy tests had just begun on the store's cores and some of the nodes', so the store may not have been well. Its times weren't recorded.
+
+SeaweedFS counted 19.9 writes a second from each node of a waiting archive at 300 checkouts a second. At 25,000 the segments should add about one. Our one count at that rate ran past the sale's end, and so shows nothing.
