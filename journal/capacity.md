@@ -9,6 +9,7 @@ The two builds ran in turn, three times each, under the newer build's tools. Eve
 | `sale-real.json` | 762956da | 4,500 (83); 6,900 (1.6); 5,900 (0.7) | 12,500 (31); 13,167 (0.9); 12,833 (0.3) | 2.2 times |
 | `sale.json` | 712f6a80 | 12,650 (4.7); 13,750 (0.5); 10,083 (172) | 24,300 (0.3); 20,100 (48); 15,900 (1.5) | **1.6 times, which misses the aim** |
 | `sale-real.json` | 1d6a52d9 | 6,100 (21); 6,700 (0.3); 6,500 (0.3) | 15,400 (1.0); 14,600 (4.5); 15,400 (0.5) | 2.4 times |
+| `sale.json` | 38f918ba | 14,117 (0.8); 13,017 (2.2); 16,317 (0.3) | 27,900 (0.3); 27,900 (0.4); under 9,900, the lowest step (560) | **1.98 times, 1% short of the aim** |
 
 762956da has the new [HTTP/2](http.md), [JSON](json.md), [index](key-index.md), [tick](tick.md) and [short records](short-records.md). 712f6a80 adds [checkouts as views](checkout-views.md), [the table of calls](calls-and-rounds.md),
 [the ledger on bytes](ledger-on-bytes.md) and [the rehearsal](rehearsal.md). Those entries have each change's own gain. The ramp waits for the rehearsal, which 0.4.0 lacks, so part of the later gain is a warmer JVM: in one pair it was 20,750 against 16,750.
