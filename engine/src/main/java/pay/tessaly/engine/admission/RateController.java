@@ -50,6 +50,7 @@ final class RateController {
     private double amongStrays;
 
     private double strays;
+    private double shareBeforeRetest;
     private long sinceStraysMs = 2 * STRAYS_FOR_MS;
 
     // The sample starts in the round after a refusal, when the gateway's allowance for bursts is spent.
@@ -92,6 +93,7 @@ final class RateController {
         grow(round);
         sinceStraysMs += round.ms;
         if (sinceStraysMs >= STRAYS_FOR_MS) {
+            shareBeforeRetest = amongStrays > 0 ? strays / amongStrays : shareBeforeRetest;
             amongStrays = strays = 0;
         }
         if (isSampling && showsCut) {
@@ -164,7 +166,10 @@ final class RateController {
         int needed = strayShare == 0 && sinceStraysMs < 2 * STRAYS_FOR_MS ? 1 : 2;
         if (vainCuts >= (isOfMost ? needed : VAIN_CUTS_ALONE)) {
             amongStrays = judged;
-            strays = refused;
+            // A retest's sample is small, so the last minute's share stands in so far as chance explains the
+            // difference.
+            strays =
+                    Math.clamp(needed == 1 ? judged * shareBeforeRetest : 0, refused, refused + 2 * Math.sqrt(refused));
             sinceStraysMs = 0;
             lift();
         }

@@ -3,6 +3,7 @@ package pay.tessaly.engine.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,6 +118,20 @@ class RatekeeperTest {
     @ValueSource(doubles = {0.3, 0.5})
     void straysThatFollowOverloadSeldomBringTheLimitBack(double share) {
         assertThat(startsHeldBack(100, share)).isLessThan(10);
+    }
+
+    @Test
+    void aRetestWithFewCallsDoesNotLowerTheShareOfStrays() {
+        run(60, 1e9, 0.4, 30);
+        assertThat(IntStream.range(0, 300).anyMatch(_ -> report(20, 8).limitsAny()))
+                .as("a retest starts")
+                .isTrue();
+        assertThat(IntStream.range(0, 10).allMatch(_ -> report(12, 2).limitsAny()))
+                .as("it lasts")
+                .isFalse();
+
+        assertThat(IntStream.range(0, 100).anyMatch(_ -> report(20, 8).limitsAny()))
+                .isFalse();
     }
 
     @Test
