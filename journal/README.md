@@ -30,7 +30,7 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 | Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [separate machines](separate-machines.md), [the figures of 0.3.0 and 0.4.0](figures-0.3.0.md), [those of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md) |
 | The first four changes | [The collector](collector.md), [log segments](log-segments.md), [batching](batching.md), [thread hops](thread-hops.md) |
 | The hot path | [Capacity against 0.4.0](capacity.md), [checkouts as views](checkout-views.md), [calls and rounds](calls-and-rounds.md), [the ledger on bytes](ledger-on-bytes.md) |
-| The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [reactors and shards](reactors-and-shards.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md), [the tick](tick.md) |
+| The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [reactors and shards](reactors-and-shards.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md), [the tick](tick.md), [a sale on small nodes](tail.md) |
 | The JVM | [Warm-up](warm-up.md), [the rehearsal](rehearsal.md), [inlining](inlining.md), [touching the heap](heap-touch.md) |
 | Storage and HTTP | [Commands in the log](commands-in-the-log.md), [the journal's file](journal-file.md), [the indexes' memory](index-memory.md), [HTTP](http.md), [other calls](other-calls.md), [JSON](json.md), [the index of keys](key-index.md), [short records](short-records.md) |
 
@@ -39,7 +39,7 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 | Subject | Entries |
 | --- | --- |
 | Tests | [The simulation](simulation.md), [the audit](audit.md), [sharing it](shared-audit.md), [instruments](instruments.md), [the harness](test-harness.md), [steady tests](steady-tests.md), [the independent check](independent-check.md), [drills](failure-drills.md), [power cuts](power-cuts.md), [one machine's limit](whole-machine.md) |
-| Reviews | [Of the design](design-review.md), [before the first release](review.md), [names and modules](names-and-modules.md) |
+| Reviews | [Of the design](design-review.md), [before the first release](review.md), [names and modules](names-and-modules.md), [the release check of 0.5](release-check-0.5.md) |
 
 ## Bugs
 

@@ -78,7 +78,7 @@ Each was switched off at 13d4254b. The last three rows were switched off togethe
 | Dividing the shares by rank; excusing a lane's refusals by the checkouts' | Nothing failed | Deleted in d94328bc |
 | Raising the known capacity between cuts | Nothing failed | Deleted in d94328bc |
 
-After that, seeds 4001 to 4040 of `payout-run`, `pending-payouts`, `waiting-crowd` and `capture-burst` passed, and 20 each of `brownout`, `lost-owner` and `declared-rate`. `stray-refusals` had [a rare failure](bugs/strays-bring-the-limit-back.md).
+After that, seeds 4001 to 4040 of `payout-run`, `pending-payouts`, `waiting-crowd` and `capture-burst` passed, and 20 each of `brownout`, `lost-owner` and `declared-rate`. `stray-refusals` had [a rare failure](bugs/strays-bring-the-limit-back.md). That is fixed (d8b870a5), and its 100 seeds now pass.
 
 ## Costs
 

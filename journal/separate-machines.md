@@ -9,7 +9,7 @@ On one machine packets are nearly free, the replicas share a disk and a clock, a
 | 3 × 4 at 25,000 a second | Does the new hot path leave enough CPU for the network? Does [the tick](tick.md) earn its wait? What does a power cut cost? | 74% accepted, at 8 times [the floor](floor.md)'s median | 99.9%, with p50 and p99 within 1.5 times the floor's |
 | 24 × 4 at 200,000, then shrunk to 6 | Does capacity grow with the machines? Does [the audit after a shrink](bugs/audit-stalls-after-shrink.md) end? | 68%, and it didn't | 99.8%, and a clean audit |
 | 201 × 1 at 25,000, from cold, then a zone lost | Does [the short pace](packets.md#a-wait-that-doesnt-grow-with-the-cluster) hold where packets are dear, and should the relays go? Are cold nodes still late? | 1.9 times the floor's median | 1.5 times, and no checkout late |
-| 970 × 1 at 25,000, once, since 201 met their aim | Does any checkout of a cold cluster still [miss the minute](bugs/cold-cluster-misses-the-minute.md)? On 201 machines none did in 0.3.0 either, so fewer can't tell | [776 were late](thousand-machines.md) | None |
+| 970 × 1 at 25,000, planned since 201 met their aim, but not run | Does any checkout of a cold cluster still [miss the minute](bugs/cold-cluster-misses-the-minute.md)? On 201 machines none did in 0.3.0 either, so fewer can't tell | [776 were late](thousand-machines.md) | None |
 
 ## Method
 
@@ -85,3 +85,7 @@ A fixed 10 ms is best here, but adds 158 ms on a quick network. So the pace now 
 
 The last row was audited. It added **358 / 1,098, where the floor just before added 248 / 503**: 1.44 times at the median, which meets the aim in this one pair. Its load began 65 s after the nodes started.
 A zone of 21 lost power at second 68. All 2.27 million checkouts were accepted, the slowest took 13.7 s, and the audit was clean.
+
+## 970 machines: not run
+
+So many machines weren't available, and no smaller cluster was run in their place. Nothing was measured, so it is unknown whether a cold cluster of that size still [misses the minute](bugs/cold-cluster-misses-the-minute.md). That bug stays open, and 201 nodes are the most that 0.5 has run on.

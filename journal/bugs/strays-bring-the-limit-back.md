@@ -1,6 +1,6 @@
 # strays-bring-the-limit-back
 
-**Found by** a model's run of `AdaptiveRateLimitTest` and `stray-refusals` with other seeds.
+**Found by** a model's run of `AdaptiveRateLimitTest` and `stray-refusals` with other seeds. It is **fixed**.
 
 **How it shows.** A gateway refuses 20 to 50% of calls at random, after an overload. A node that had lifted its limit sets it again, and refuses checkouts until its next trial. No answer is wrong.
 
@@ -32,6 +32,6 @@ And what the trials showed of a real overload outlasts it. In seed 2143 of `stra
 | --- | --- | --- |
 | The bar for a first limit made no allowance for chance in its 12% | 4 seeds of 64, with 10% strays at 20 calls a second | It does now: none of 64 |
 | A sample that began in an outage was ended by a stray, and cut the rate to its floor | Seed 4003 of `stray-refusals` | A round without refusals starts a new sample. Keeping the count of vain cuts for longer was no better in the model |
-| The minute's retest took 24 calls for the share of strays: 24%, where it was 40% | Seed 4056, the only one of 4001 to 4100. It accepted 93% of the checkouts | **Open.** Keeping the last minute's share, in so far as chance explains the difference, passed all 100 |
+| The minute's retest took 24 calls for the share of strays: 24%, where it was 40% | Seed 4056, the only one of 4001 to 4100. It accepted 93% of the checkouts | It keeps the last minute's share, in so far as chance explains the difference (d8b870a5). All 100 seeds pass |
 
-**Tests.** `RatekeeperTest.straysThatFollowOverloadSeldomBringTheLimitBack` and `norDoTheyAtAShopWithFewCalls`, and `RareSeedsTest.anOverloadThatHasEndedDoesNotMakeStraysPassForOne`.
+**Tests.** `RatekeeperTest.straysThatFollowOverloadSeldomBringTheLimitBack`, `norDoTheyAtAShopWithFewCalls` and `aRetestWithFewCallsDoesNotLowerTheShareOfStrays`, and `RareSeedsTest.anOverloadThatHasEndedDoesNotMakeStraysPassForOne`.
