@@ -88,4 +88,4 @@ A zone of 21 lost power at second 68. All 2.27 million checkouts were accepted, 
 
 ## 970 machines: not run
 
-So many machines weren't available, and no smaller cluster was run in their place. Nothing was measured, so it is unknown whether a cold cluster of that size still [misses the minute](bugs/cold-cluster-misses-the-minute.md). That bug stays open, and 201 nodes are the most that 0.5 has run on.
+This run wasn't made, so it is unknown whether a cold cluster of that size still [misses the minute](bugs/cold-cluster-misses-the-minute.md). That bug stays open, and 201 nodes are the most that 0.5 has run on.

@@ -19,7 +19,7 @@ That one run is too near the limit to show anything, and no compiler makes a nod
 Slowing all nodes at once does show it. Three nodes began a sale of 100 a second at a stretch of 20, which fell to 1 over 100 s. They accepted 57 checkouts, and 150 of those 171 captures came over 60 s later. At a stretch of 4 all 3,000 were on time.
 That is the load of [a crowded restart](crowded-restart-misses-the-minute.md), whose attempts apply here, and whose one kept change should help. Refusing more can't end it, since 98% were refused. Whether the real run had this cause is unknown.
 
-**With 0.5,** the run on 970 machines [wasn't repeated](../separate-machines.md#970-machines-not-run), because so many weren't available. On 201, with a sale that began 65 s after the nodes started, the slowest of 2.27 million checkouts took 13.7 s. But 0.3.0 had none late at that size either, so this doesn't show a fix.
+**With 0.5,** the run on 970 machines [wasn't repeated](../separate-machines.md#970-machines-not-run). On 201, with a sale that began 65 s after the nodes started, the slowest of 2.27 million checkouts took 13.7 s. But 0.3.0 had none late at that size either, so this doesn't show a fix.
 
 **What to do.** Give a new cluster a minute before a sale, so that its nodes finish [their rehearsals](../rehearsal.md). Its gain has been measured only on three nodes.
 
