@@ -71,7 +71,7 @@ cp -r "$root"/{tpay,workloads,deploy,docs,journal} "$root"/*.md "$package"
 cp "$root/examples/shop/run" "$package/examples/shop"
 cp -r "$root/examples/shop/src/main" "$package/examples/shop/src"
 sed -i -e '/^\.\/test /d' -e 's/# builds, runs/# runs/' \
-  -e 's/^You need Linux, Maven and a JDK 25\(.*\)/You need Linux and Java 25\1 This package has no source, which the tests, the simulation and the scripts that it lacks need./' \
+  -e 's/^You need Linux, Maven and a JDK 25\(.*\)/You need Linux and Java 25\1 The tests, the simulation and some scripts need the source, which this package leaves out./' \
   "$package/README.md"
 copy_licenses
 write_client_pom
