@@ -35,7 +35,7 @@ The compaction of packed checkouts, the growth of tables and the search index ne
 
 The 144 ms was one run on another such machine, and c30c86f1 has other changes too. So these runs don't say what each change gains at p99.
 
-**50,000 on 12 cores wasn't among these runs.** Pinning and the low priority apply to nodes of up to four cores, but were measured here only on two.
+**50,000 on 12 cores wasn't among these runs.** Pinning and the low priority apply to nodes of up to four cores, but were measured here only on two. A later comparison at that rate, with and without pinning, was prepared but not run.
 [An early try of that pair](open-calls.md) starved the compiler, and [pinning changed little](stalls.md) in another. The priority now falls only after 30 s, and leaves the compiler a quarter of a busy core.
 
 The short runs on the Xeon were too noisy to judge p99 by. Each rose to 25,000 in 25 s, and was measured from second 40 to 55.
