@@ -10,7 +10,8 @@ public enum FeatureLevel {
     V0_2,
     V0_3,
     V0_4,
-    V0_5;
+    V0_5,
+    V0_6;
 
     private static final List<FeatureLevel> ALL = List.of(values());
     public static final FeatureLevel LATEST = ALL.getLast();
