@@ -12,6 +12,9 @@ interface ClientConnection {
     /** Whether the server has yet to say anything in this version of HTTP, though it had the chance. */
     boolean isOpening();
 
+    /** Whether the server has said anything in this version of HTTP. */
+    boolean hasHeardServer();
+
     /** Whether this side closed it because the server said nothing. */
     default boolean timedOut() {
         return false;

@@ -28,6 +28,14 @@ import org.jspecify.annotations.Nullable;
 final class Dialer {
     private static final long SLOW_HANDSHAKE_MS_MAX = 12_000;
 
+    /** A dial's failure that says nothing of the server. */
+    static final class NoFileLeft extends Exception {
+        private NoFileLeft() {
+            super("its share of the open files is used up", null, false, false);
+        }
+    }
+
+    private final OpenFiles.Holder files;
     private final EventLoop loop;
     private final Origin origin;
     private final @Nullable SslContext tls;
@@ -41,7 +49,8 @@ final class Dialer {
 
     private @Nullable DomainSocketAddress domainSocket;
 
-    Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls, int timeoutMs) {
+    Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls, int timeoutMs, OpenFiles budget) {
+        files = budget.holderFor(origin.authority() + origin.pathPrefix());
         this.timeoutMs = timeoutMs;
         handshakeMs = timeoutMs;
         this.loop = loop;
@@ -51,6 +60,11 @@ final class Dialer {
 
     Origin origin() {
         return origin;
+    }
+
+    /** See {@link OpenFiles.Holder#room}. */
+    long room() {
+        return files.room();
     }
 
     /** Whether an address that takes connections also serves them, only their user can tell. */
@@ -97,9 +111,14 @@ final class Dialer {
 
     private void connect(
             List<InetAddress> addresses, BiConsumer<Channel, InetAddress> onOpen, Consumer<Throwable> onFailure) {
+        if (room() <= 0) {
+            loop.execute(() -> onFailure.accept(new NoFileLeft()));
+            return;
+        }
         InetAddress address = addresses.getFirst();
         ChannelFuture connecting = open(address);
         Channel channel = connecting.channel();
+        files.hold(channel);
         Consumer<Throwable> tryNext = cause -> {
             passOver(address);
             if (addresses.size() > 1) {

@@ -67,6 +67,11 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     @Override
+    public boolean hasHeardServer() {
+        return heard;
+    }
+
+    @Override
     public boolean timedOut() {
         return !heard && current != null && !isOpening();
     }

@@ -47,6 +47,11 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     }
 
     @Override
+    public boolean hasHeardServer() {
+        return !opening;
+    }
+
+    @Override
     public boolean timedOut() {
         return dead;
     }

@@ -59,6 +59,7 @@ public final class HttpClient implements AutoCloseable {
     private final class Pooled {
         final boolean http2;
         final ClientConnection connection;
+        private boolean wasHeard;
 
         Pooled(Channel channel, boolean http2) {
             this.http2 = http2;
@@ -69,8 +70,13 @@ public final class HttpClient implements AutoCloseable {
 
         private void onRoom() {
             unreachable = false;
-            if (http2) {
-                version.heardHttp2();
+            if (!wasHeard && connection.hasHeardServer()) {
+                wasHeard = true;
+                version.heard(http2);
+            }
+            if (wasHeard && isSurplus(this)) {
+                connection.abort();
+                return;
             }
             roomy.add(this);
             writeWaiting();
@@ -94,22 +100,29 @@ public final class HttpClient implements AutoCloseable {
      * @param guard runs each callback at once, and lets no exception out
      */
     public HttpClient(EventLoop loop, URI base, @Nullable SslContext tls, Protocol protocol, Executor guard) {
-        this(loop, base, tls, protocol, guard, Purpose.CALLS);
+        this(loop, base, tls, protocol, guard, Purpose.CALLS, OpenFiles.OF_PROCESS);
     }
 
-    HttpClient(EventLoop loop, URI base, @Nullable SslContext tls, Protocol protocol, Executor guard, Purpose purpose) {
+    HttpClient(
+            EventLoop loop,
+            URI base,
+            @Nullable SslContext tls,
+            Protocol protocol,
+            Executor guard,
+            Purpose purpose,
+            OpenFiles budget) {
         this.purpose = purpose;
         Origin origin = Origin.of(base);
         this.loop = loop;
-        this.dialer =
-                new Dialer(loop, origin, origin.isSecure() ? orStandardTrust(tls, protocol) : null, purpose.dialMsMax);
+        this.dialer = new Dialer(
+                loop, origin, origin.isSecure() ? orStandardTrust(tls, protocol) : null, purpose.dialMsMax, budget);
         version = new VersionChoice(protocol);
         this.guard = guard;
     }
 
     /** An HTTP/1.1 client whose answers have no body, and whose requests may wait for a connection until their timeout. */
     public static HttpClient forNotices(EventLoop loop, URI base, Executor guard) {
-        return new HttpClient(loop, base, null, Protocol.HTTP_1_1, guard, Purpose.NOTICES);
+        return new HttpClient(loop, base, null, Protocol.HTTP_1_1, guard, Purpose.NOTICES, OpenFiles.OF_PROCESS);
     }
 
     /** A client that can reach nothing but this Unix socket. */
@@ -199,10 +212,13 @@ public final class HttpClient implements AutoCloseable {
                 ? 128 + (int) pool.stream().filter(pooled -> !pooled.http2).count()
                 : 4096;
         int callsPerConnection = http2 ? Http2Session.STREAMS_MAX : 1;
-        int wanted = Math.min(Math.ceilDiv(waiting.size(), callsPerConnection), unreachable ? 1 : connectionsMax);
+        long wanted = Math.min(
+                Math.ceilDiv(waiting.size(), callsPerConnection),
+                unreachable || version.isInDoubt() ? 1 : connectionsMax);
         if (dialing >= wanted || pool.size() + dialing >= connectionsMax || nowNs < redialAtNs) {
             return;
         }
+        wanted = Math.min(wanted, dialer.room());
         long opening = http2
                 ? pool.stream()
                         .filter(pooled -> pooled.http2 && pooled.connection.isOpening())
@@ -212,7 +228,9 @@ public final class HttpClient implements AutoCloseable {
             dialing++;
             dialer.dial(this::onDialed, cause -> {
                 dialing--;
-                onUnreachable(cause.toString());
+                if (!(cause instanceof Dialer.NoFileLeft)) {
+                    onUnreachable(cause.toString());
+                }
             });
         }
     }
@@ -289,6 +307,11 @@ public final class HttpClient implements AutoCloseable {
         }
         writeWaiting();
         grow(nowNs);
+    }
+
+    /** Calls take the pool's connections in turn, so under any load none would ever close for being idle. */
+    private boolean isSurplus(Pooled pooled) {
+        return !pooled.http2 && (version.hasHttp2() || (pool.size() > 1 && dialer.room() < 0));
     }
 
     private static void runOrLog(Runnable callback) {

@@ -1,15 +1,13 @@
 package pay.tessaly.http;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoopGroup;
-import java.lang.management.ManagementFactory;
 import java.util.function.ToIntFunction;
 import java.util.stream.StreamSupport;
 
 /**
  * What clients may cost a server.
  *
- * @param connectionsMax beyond it, the connection that has been idle longest makes way
+ * @param connectionsMax beyond it, or beyond their share of the {@link OpenFiles}, the connection that has been idle longest makes way
  * @param bufferedBytesPerLoopMax requests that await an answer, and unsent answers; beyond it, the connection that holds most is
  *     closed
  * @param requestMs the time to send a body once its headers have arrived
@@ -28,15 +26,13 @@ record ServerLimits(
     static final int REQUEST_OVERHEAD_BYTES = 512;
 
     /**
-     * Clients get at most half of the process's files and a quarter of its heap. The idle time is longer than the 60 s
+     * Clients get at most a quarter of the process's heap. The idle time is longer than the 60 s
      * for which an answer may be held.
      */
     static ServerLimits standard(EventLoopGroup group, ToIntFunction<String> bodyBytesMax) {
-        long files =
-                ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
         long loops = StreamSupport.stream(group.spliterator(), false).count();
         return new ServerLimits(
-                (int) Math.min(32_768, files / 2),
+                32_768,
                 (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4 / loops),
                 30_000,
                 120_000,

@@ -27,6 +27,7 @@ final class ServerLoop {
     private final ServerLimits limits;
     private final int connectionsMax;
     private final Set<ServerConnection> connections = new HashSet<>();
+    private final OpenFiles.Holder files = OpenFiles.OF_PROCESS.holderFor("clients");
     private final Future<?> sweeper;
     private long bufferedBytes;
     private long nowMs;
@@ -42,18 +43,20 @@ final class ServerLoop {
     }
 
     void accept(Channel channel, @Nullable SslContext tls, boolean http2) {
-        if (connections.size() >= connectionsMax) {
+        long most = Math.min(connectionsMax, connections.size() + Math.max(0, files.room()));
+        if (connections.size() >= most) {
             connections.stream()
                     .filter(connection -> !connection.owesAnswer())
                     .min(Comparator.comparingLong(ServerConnection::activeAtMs))
                     .ifPresent(ServerConnection::closeIdle);
         }
-        if (connections.size() >= connectionsMax || sweeper.isCancelled()) {
+        if (connections.size() >= most || sweeper.isCancelled()) {
             channel.close();
             return;
         }
         var connection = new ServerConnection(this, channel);
         connections.add(connection);
+        files.hold(channel);
         channel.closeFuture().addListener(_ -> connection.close());
         if (tls != null) {
             channel.pipeline().addLast(tls.newHandler(channel.alloc()));

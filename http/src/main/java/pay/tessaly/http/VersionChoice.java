@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
  * Which version of HTTP a client's next connection speaks. With TLS the server says. Without, HTTP/2 is tried first,
  * which risks nothing since no request is written until the server's settings have come. A server that was only
  * restarting looks the same as one without HTTP/2, so each version gets its turn again.
+ *
+ * <p>A server that has spoken HTTP/2 and then drops a new connection is most likely struggling, and a connection for each call would finish it.
+ * So the versions then take turns, one connection at a time, until it speaks HTTP/2 again or has answered several in HTTP/1.1.
  */
 final class VersionChoice {
     private static final long RETRY_HTTP_2_NS = TimeUnit.SECONDS.toNanos(30);
@@ -18,7 +21,12 @@ final class VersionChoice {
 
     private static final int SILENCES_LATER = 12;
 
+    /** A server that drops connections at random answers this many in HTTP/1.1 before one in HTTP/2 about once in 65,000 times. */
+    private static final int PROOFS_OF_HTTP_1 = 16;
+
     private final Protocol wanted;
+    private int proofsLeft;
+    private boolean hasHttp2;
     private int silencesLeft = SILENCES_AT_FIRST;
     private long http1UntilNs = System.nanoTime();
 
@@ -30,18 +38,34 @@ final class VersionChoice {
         return wanted == Protocol.NEGOTIATED ? System.nanoTime() >= http1UntilNs : wanted == Protocol.HTTP_2;
     }
 
+    /** Whether the last new connection that tried HTTP/2 was answered in it. */
+    boolean hasHttp2() {
+        return hasHttp2;
+    }
+
+    boolean isInDoubt() {
+        return wanted == Protocol.NEGOTIATED && !hasHttp2 && proofsLeft > 0;
+    }
+
     boolean speaksHttp2(Channel channel) {
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (wanted == Protocol.NEGOTIATED && tls != null) {
             boolean chosen = ApplicationProtocolNames.HTTP_2.equals(tls.applicationProtocol());
             prefer(chosen);
+            hasHttp2 &= chosen;
+            proofsLeft = chosen ? proofsLeft : 0;
             return chosen;
         }
-        return expectsHttp2();
+        boolean http2 = expectsHttp2();
+        if (isInDoubt()) {
+            prefer(true);
+        }
+        return http2;
     }
 
     /** A connection ended before the server had said anything in its version. Returns whether another is worth a try at once. */
     boolean refused(boolean wasHttp2) {
+        hasHttp2 &= !wasHttp2;
         prefer(!wasHttp2);
         return wanted == Protocol.NEGOTIATED && wasHttp2;
     }
@@ -52,11 +76,20 @@ final class VersionChoice {
      */
     boolean silentInHttp2() {
         silencesLeft = Math.max(0, silencesLeft - 1);
+        proofsLeft = silencesLeft == 0 ? Math.min(1, proofsLeft) : proofsLeft;
         return silencesLeft == 0 && refused(true);
     }
 
-    void heardHttp2() {
-        silencesLeft = SILENCES_LATER;
+    /** The server has spoken on a new connection. */
+    void heard(boolean inHttp2) {
+        if (inHttp2) {
+            hasHttp2 = true;
+            silencesLeft = SILENCES_LATER;
+            proofsLeft = PROOFS_OF_HTTP_1;
+            prefer(true);
+        } else {
+            proofsLeft = Math.max(0, proofsLeft - 1);
+        }
     }
 
     private void prefer(boolean http2) {

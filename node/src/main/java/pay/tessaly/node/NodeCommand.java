@@ -38,6 +38,7 @@ import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Identity;
+import pay.tessaly.http.OpenFiles;
 import pay.tessaly.http.Protocol;
 import pay.tessaly.http.ReloadingSslContext;
 import picocli.CommandLine.Mixin;
@@ -116,6 +117,11 @@ public abstract class NodeCommand implements Callable<Integer> {
         watchExpiry(server, httpTls, "clients");
         watchExpiry(server, accepting, "nodes");
         acceptLossIfNamed(config.node().lossConsent(), host, server.node().view());
+        View view = server.node().view();
+        OpenFiles.OF_PROCESS.requireRoomForPeers(2
+                * options.loops
+                * (view.hasPlacement() ? view.placement().members().size() : 0));
+        network.limitStrangers(OpenFiles.OF_PROCESS.forStrangers());
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
         HttpServer served = HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));

@@ -85,6 +85,8 @@ public final class PeerNetwork implements Network {
     /** Accepted connections that have yet to prove themselves, oldest first. */
     private final LinkedHashSet<Channel> strangers = new LinkedHashSet<>();
 
+    private long mostStrangers = MAX_STRANGERS;
+
     private volatile Supplier<FeatureLevel> requiredLevel = () -> FeatureLevel.V0_2;
     private final Handshake.Identity own;
     private final SecretKeySpec secret;
@@ -114,6 +116,11 @@ public final class PeerNetwork implements Network {
     /** Turns away nodes whose build is older than what this gives at the time. */
     public void require(Supplier<FeatureLevel> level) {
         requiredLevel = level;
+    }
+
+    /** For a process that has only this many files to spare for connections that have yet to prove themselves. */
+    public synchronized void limitStrangers(long files) {
+        mostStrangers = Math.min(MAX_STRANGERS, files);
     }
 
     @Override
@@ -313,7 +320,7 @@ public final class PeerNetwork implements Network {
     private synchronized void admit(Channel channel) {
         strangers.add(channel);
         channel.closeFuture().addListener(_ -> forget(channel));
-        if (strangers.size() > MAX_STRANGERS) {
+        if (strangers.size() > mostStrangers) {
             strangers.removeFirst().close();
         }
     }
