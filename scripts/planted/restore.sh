@@ -22,6 +22,6 @@ plant read-record-early lost-history recovery/DoubtedCheckouts '&& isRecordWhole
 plant late-fact-before-record lost-history reconcile/CheckoutBooks '|| shard.restoration().doubts(checkout, leg)' ''
 plant failed-late-as-declined lost-history checkout/Restoration 'saved.row() != Declines.Row.NOT_TAKEN' false
 plant refund-again-after-end lost-history checkout/Clawbacks 'shard.restoration().takesFactsAsLate()' false
-plant leg-terms-forgotten restored-legs checkout/Reinstatement 'sellerOf(leg), terms, context' 'sellerOf(leg), LegTerms.WHOLE, context'
+plant leg-terms-forgotten restored-legs checkout/Reinstatement 'sellerOf(leg), terms,' 'sellerOf(leg), LegTerms.WHOLE,'
 plant leg-void-undoes restored-legs checkout/Reinstatement '&& hasLegsThatEndAlone(voiding)' '&& voiding == null && hasLegsThatEndAlone(voiding)'
 plant capture-before-resume restored-legs recovery/Recovery 'isNewCapture.test(checkout)' false

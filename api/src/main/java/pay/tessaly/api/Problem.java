@@ -114,6 +114,11 @@ public final class Problem extends RuntimeException {
                         409,
                         "not_shown",
                         "the gateway doesn't show this, but promises no bounds; have an operator look before it is made anew");
+            case PARTS_UNKNOWN ->
+                new Problem(
+                        409,
+                        "parts_unknown",
+                        "the restore lost what this full refund took; send each refund of its first answer as a single one, with its id and amount, and then send this again");
             case EXCEEDS_HELD ->
                 new Problem(409, "exceeds_held", "the amount is more than platform:tax holds in this currency");
             case GATEWAY_RETIRED ->

@@ -1,10 +1,13 @@
 package pay.tessaly.api;
 
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.recovery.RestoredRelease;
 import pay.tessaly.money.saga.Verdict;
 
 /**
@@ -19,9 +22,29 @@ public record RulesForNew(Exchange exchange, Shard shard, Encodable query) {
      * @param isSame whether the saved record is this request's
      */
     public void check(Runnable rules, Predicate<Decoder> isSame, Runnable then) {
+        checkPayment(rules, isSame, ifUntraced -> {
+            if (RecoveryStage.of(exchange.placement()).hasResumed()) {
+                ifUntraced.run();
+            }
+            then.run();
+        });
+    }
+
+    /**
+     * The same, for a request that the gateway may show, although a restore has lost its record.
+     *
+     * @param then gets what must run before the request is made as a new one. That throws a refusal which had to wait
+     */
+    public void checkPayment(Runnable rules, Predicate<Decoder> isSame, Consumer<Runnable> then) {
         try {
             rules.run();
         } catch (Problem refusal) {
+            if (RestoredRelease.isEarlier(exchange.placement())) {
+                then.accept(() -> {
+                    throw forEveryCopy(refusal);
+                });
+                return;
+            }
             exchange.reactor()
                     .router()
                     .read(
@@ -33,11 +56,11 @@ public record RulesForNew(Exchange exchange, Shard shard, Encodable query) {
                                 if (saved.choice(Verdict.ALL) != Verdict.OK || !isSame.test(saved)) {
                                     throw forEveryCopy(refusal);
                                 }
-                                then.run();
+                                then.accept(() -> {});
                             }));
             return;
         }
-        then.run();
+        then.accept(() -> {});
     }
 
     /** A caller takes a 422 for final, while a node of an earlier release may yet accept another copy. */

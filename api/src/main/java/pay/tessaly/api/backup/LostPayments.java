@@ -44,7 +44,9 @@ import pay.tessaly.money.saga.Verdict;
  * A checkout that the books lack credits no seller, and gets its losses when it is sent again.
  */
 final class LostPayments {
-    private static final int PAGE = 500;
+    /** Each may need an evicted checkout, and a shard fetches only so many at once. */
+    private static final int PAGE = 100;
+
     private static final long TERMS_POLL_MS = 100;
 
     /** A refund whose terms take longer is left to the next call. */

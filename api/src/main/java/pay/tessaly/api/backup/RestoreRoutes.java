@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -238,10 +239,11 @@ public final class RestoreRoutes {
             then.run();
             return;
         }
-        exchange.configure(kind.setting(), RestoredSettings.lifted(exchange.placement(), kind), () -> {
-            LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
-            then.run();
-        });
+        new DirectoryWrites(exchange)
+                .revise(kind.setting(), now -> Map.of(kind.setting(), RestoredSettings.lifted(now, kind)), () -> {
+                    LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
+                    then.run();
+                });
     }
 
     private static void requireRestored(Exchange exchange) {

@@ -14,6 +14,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.metrics.LastBackup;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.recovery.RestoredRelease;
 import pay.tessaly.engine.shard.Intake;
 
 /** The settings that a restored cluster starts with. */
@@ -45,6 +46,7 @@ public final class RestoredSettings {
                 .forEach(gateway -> settings.putAll(gateway.distrusted().asSetting()));
         settings.putAll(WebhookSuspension.ofAll(old));
         settings.putAll(LaterGateways.afterRestoreOf(old));
+        settings.putAll(RestoredRelease.afterRestoreOf(old));
         // A cluster that hadn't resumed may know no more than its own backup did.
         long knownUpToMs = RecoveryStage.of(old).hasResumed() ? copiedAtMs : RecoveryStage.backupAtMs(old);
         settings.put(RecoveryStage.SETTING, Long.toString(knownUpToMs));

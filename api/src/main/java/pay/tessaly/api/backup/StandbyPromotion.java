@@ -32,18 +32,21 @@ record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
                         "drill",
                         "this cluster is a drill, and the original may have gone on; restore again with --take-over"));
         boolean isRecovering = !RecoveryStage.of(placement).hasResumed();
-        Consumer<Boolean> decided = recovers -> claim(exchange, predecessor, () -> {
+        Runnable succeed = () -> claim(exchange, predecessor, () -> endStandby(exchange, then));
+        // From the claim on, a restore reads this cluster's archive, so that must already say that payments are
+        // missing.
+        Consumer<Boolean> decided = recovers -> {
             if (recovers) {
-                beginRecovery(exchange, () -> endStandby(exchange, then));
+                beginRecovery(exchange, succeed);
             } else {
-                endStandby(exchange, then);
+                succeed.run();
             }
-        });
+        };
         if (isRecovering && body.has("recover") && !body.flag("recover")) {
             throw body.invalid(
                     "recover", "can't be false, since this archive is known to lack its cluster's last payments");
         } else if (isRecovering || body.has("recover")) {
-            decided.accept(!isRecovering && body.flag("recover"));
+            decided.accept(isRecovering || body.flag("recover"));
         } else {
             unarchived.find(exchange, decided);
         }

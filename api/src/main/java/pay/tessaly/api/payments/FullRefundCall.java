@@ -59,17 +59,17 @@ public final class FullRefundCall {
         String seller = body.has("seller") || body.has(FundingJson.PLATFORM) ? FundingJson.party(body) : "";
         RefundNote note = Notes.ofRefund(exchange, body);
         new RulesForNew(exchange, shard(), new Query.Find(FullRefund.key(checkout, id), Query.Until.NOW, 0))
-                .check(
+                .checkPayment(
                         () -> {
                             Valid.requireNoCardNumber("id", id);
                             Notes.requireNoCardNumber(note);
                         },
                         saved -> Notes.isSaved(
                                 note, FullRefund.Shown.read(saved).refund().note()),
-                        () -> RefundLimit.check(
+                        rulesIfUntraced -> RefundLimit.check(
                                 exchange,
                                 found -> RefundLimit.mostOf(found, seller),
-                                () -> resent.ifNeeded(exchange)
+                                () -> resent.ifNeeded(exchange, rulesIfUntraced)
                                         .write(
                                                 exchange,
                                                 shard(),

@@ -43,16 +43,29 @@ import pay.tessaly.money.saga.Verdict;
  * Takes the requests for checkouts, refunds and payouts, which a restored cluster's books can't judge. One that they would
  * allow may have failed in the lost history and been made under another id, and one that they would fail may have been made.
  * So an id that they lack is first searched for at the gateway, and nothing is saved unless its terms agree.
+ *
+ * @param rulesIfUntraced throws the refusal of a request that may be booked again, but not made as a new one
  */
-public record ResentPayments(Function<Reactor, Gateways> gateways) implements PaymentWrites {
+public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rulesIfUntraced) implements PaymentWrites {
     private static final long SEARCH_AGAIN_MS = 1000;
 
     /** Afterwards every new payment is searched for, and repeats would swamp a slow gateway. */
     private static final int SEARCHES_BEFORE_RESUME = 4;
 
-    /** This, until the restore is finished. */
-    PaymentWrites ifNeeded(Exchange exchange) {
-        return RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE ? DIRECT : this;
+    public ResentPayments(Function<Reactor, Gateways> gateways) {
+        this(gateways, () -> {});
+    }
+
+    /** For one request. It searches until the restore is finished. */
+    PaymentWrites ifNeeded(Exchange exchange, Runnable rules) {
+        return RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE
+                ? direct(rules)
+                : new ResentPayments(gateways, rules);
+    }
+
+    private static PaymentWrites direct(Runnable rules) {
+        rules.run();
+        return DIRECT;
     }
 
     @Override
@@ -263,7 +276,10 @@ public record ResentPayments(Function<Reactor, Gateways> gateways) implements Pa
     /** Until the resume, a request with no trace is refused for good, or a client's retries would make it afterwards. */
     private Runnable onceResumed(Exchange exchange, Runnable asNew) {
         return hasResumed(exchange)
-                ? asNew
+                ? () -> {
+                    rulesIfUntraced.run();
+                    asNew.run();
+                }
                 : () -> {
                     throw Problem.of(Verdict.ofUntraced(
                             gateways.apply(exchange.reactor()).weakestProfile().promisesBounds()));

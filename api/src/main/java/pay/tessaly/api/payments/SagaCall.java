@@ -47,6 +47,7 @@ final class SagaCall<S extends Saga> {
     private Query.@Nullable AwaitLeg leg;
 
     private boolean stopsAtChallenge;
+    private Runnable rulesIfUntraced = () -> {};
 
     /** Null until the wait begins. */
     private @Nullable S latest;
@@ -107,7 +108,10 @@ final class SagaCall<S extends Saga> {
     /** See {@link RulesForNew}. */
     void checkIfNew(Runnable rules, Predicate<S> isSame, Runnable then) {
         new RulesForNew(exchange, shard, new Query.Find(key, Query.Until.NOW, 0))
-                .check(rules, saved -> isSame.test(reader.apply(key, saved)), then);
+                .checkPayment(rules, saved -> isSame.test(reader.apply(key, saved)), waiting -> {
+                    rulesIfUntraced = waiting;
+                    then.run();
+                });
     }
 
     void write(Command command) {
@@ -117,12 +121,12 @@ final class SagaCall<S extends Saga> {
     }
 
     void write(CheckoutCommand.Submit submit, ResentPayments resent) {
-        resent.ifNeeded(exchange).write(exchange, shard, submit, this::onSaga);
+        resent.ifNeeded(exchange, rulesIfUntraced).write(exchange, shard, submit, this::onSaga);
         trace();
     }
 
     void write(Transfer transfer, ResentPayments resent) {
-        resent.ifNeeded(exchange).write(exchange, shard, transfer, this::onSaga);
+        resent.ifNeeded(exchange, rulesIfUntraced).write(exchange, shard, transfer, this::onSaga);
         trace();
     }
 

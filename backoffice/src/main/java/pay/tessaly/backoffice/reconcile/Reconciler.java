@@ -187,6 +187,9 @@ final class Reconciler implements Duty {
         boolean moreToMend = mending.work();
         boolean moreToCount = count();
         resolvedRows.pair(this::propose);
+        if (leader.gate().isStandby()) {
+            unarchived.readOn();
+        }
         if ((matching.work(nowMs) || matching.awaitsCommits() || moreToMend || moreToCount) && !workDue) {
             workDue = true;
             leader.later(1, () -> {
@@ -368,6 +371,8 @@ final class Reconciler implements Duty {
             case ReconcileQuery.FindBreak(int number) -> redirectBreak(number);
             case ReconcileQuery.HasUnarchived _
             when committedUpToMs == Matching.NEVER -> Answer.unavailable("a new leader is reading the feeds");
+            case ReconcileQuery.HasUnarchived _
+            when !unarchived.readOn() -> Answer.unavailable("a shard's leader is reading its breaks");
             default -> null;
         };
         reply.accept(refusal != null ? refusal : Answer.ok(answer(query)::writeReply));

@@ -1,8 +1,9 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.util.BitSet;
+import java.util.List;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.reconcile.Break;
-import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.saga.OperationRef;
@@ -10,9 +11,11 @@ import pay.tessaly.money.saga.Step;
 
 /** In a standby, the rows of this cluster's own payments that its archive can't explain. */
 final class UnarchivedRows {
-    private static final int BREAKS_LOOKED_AT = 1000;
+    private static final int BREAKS_A_TURN = 2000;
 
     private final Reconciliation state;
+    private final BitSet ownRows = new BitSet();
+    private int readUpTo;
     private boolean hasUnaskedCapture;
 
     UnarchivedRows(Reconciliation state) {
@@ -28,15 +31,29 @@ final class UnarchivedRows {
                 && !checkout.mayCaptureEarly(state.books().level());
     }
 
-    /** A standby's breaks have a series of their own, and a row has an owner only if its reference is this cluster's. */
+    /** Reads some more of the open breaks. Returns whether that was all. */
+    boolean readOn() {
+        List<Break> page = state.breaks().list(readUpTo, true, BREAKS_A_TURN);
+        for (Break found : page) {
+            readUpTo = found.number();
+            ownRows.set(readUpTo, isOwnRow(found));
+        }
+        return page.size() < BREAKS_A_TURN;
+    }
+
+    /** Only once {@link #readOn} has read all. */
     boolean exist() {
-        Breaks breaks = state.breaks();
         return hasUnaskedCapture
-                || breaks.listBefore(Integer.MAX_VALUE, true, BREAKS_LOOKED_AT).stream()
-                        .filter(found -> found.series() == breaks.series())
-                        .map(Break::difference)
-                        .anyMatch(row -> row.cause() == Difference.Cause.MISSING_IN_LEDGER
-                                && !row.either().type().isLateFact()
-                                && !row.owner().isEmpty());
+                || ownRows.stream().mapToObj(state.breaks()::find).anyMatch(found -> found != null && isOwnRow(found));
+    }
+
+    /** A standby's breaks have a series of their own, and a row has an owner only if its reference is this cluster's. */
+    private boolean isOwnRow(Break found) {
+        Difference row = found.difference();
+        return found.series() == state.breaks().series()
+                && found.resolution() != Break.Resolution.MATCHED
+                && row.cause() == Difference.Cause.MISSING_IN_LEDGER
+                && !row.either().type().isLateFact()
+                && !row.owner().isEmpty();
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import pay.tessaly.api.backup.RestoredSettings;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.local.Folders;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.placement.Placement;
@@ -17,6 +18,9 @@ import pay.tessaly.engine.backup.Manifest;
 
 /** Makes the data folders of a new cluster from a backup. It needs no running node. */
 public final class Restore {
+    /** Shows that a folder is what an interrupted restore left. */
+    private static final String WORK_MARK = "unfinished-restore";
+
     private final Disk backup;
     private final Manifest manifest;
 
@@ -50,6 +54,17 @@ public final class Restore {
     }
 
     Placement into(NodeFolders folders) throws IOException {
-        return folders.write(manifest.placement(), RestoredSettings.of(manifest), backup, folders.beside(".partial"));
+        Path work = folders.beside(".partial");
+        if (!Files.exists(work.resolve(WORK_MARK))) {
+            Backup.requireNew(work);
+            Files.createFile(Files.createDirectories(work).resolve(WORK_MARK));
+        }
+        try {
+            Path draft = work.resolve("draft");
+            Folders.delete(draft);
+            return folders.write(manifest.placement(), RestoredSettings.of(manifest), backup, draft);
+        } finally {
+            Folders.delete(work);
+        }
     }
 }

@@ -40,6 +40,19 @@ class RestoreTest {
         assertThat(folder.resolve("restored/n1/shards/3/history")).isNotEmptyFile();
     }
 
+    @Test
+    void anInterruptedOneCanBeRepeated() throws IOException {
+        Files.createDirectories(folder.resolve("restored.partial/draft/n1"));
+        assertThatThrownBy(this::restore)
+                .as("a folder that is no restore's is kept")
+                .hasMessageContaining("restored.partial");
+
+        Files.createFile(folder.resolve("restored.partial/unfinished-restore"));
+        restore();
+
+        assertThat(folder.resolve("restored.partial")).doesNotExist();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"checkpoint", "history", "checkpoint history"})
     void filesOfAnEarlierBackupAreRefused(String names) throws IOException {

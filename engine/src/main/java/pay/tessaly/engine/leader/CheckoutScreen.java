@@ -36,7 +36,7 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
             case CheckoutCommand.Submit submit -> refusalIfPaused(submit.id());
             case CheckoutCommand.AskRefund refund -> refusalOfRefund(refund);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
-                isReplaying() ? null : refusalIfPaused(keyOf(refund));
+                isReplaying() ? null : refusalOfRefund(refund);
             case CheckoutCommand.RefundAll asked -> refusalOfFullRefund(asked);
             default -> null;
         };
@@ -83,17 +83,17 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
     }
 
     /**
-     * Restored books may lack refunds that the gateway made, so they can't say what remains. Nor is that known while a leg is
+     * Until the resume, restored books may lack refunds that the gateway made, so they can't say what remains. Nor is that known while a leg is
      * being captured. A repeat gets through.
      */
     private @Nullable Answer refusalOfFullRefund(CheckoutCommand.RefundAll asked) {
         if (isKnown(asked)) {
             return null;
         }
-        if (!isLive()) {
+        if (!hasResumed()) {
             return startsNoPart(asked)
                     ? null
-                    : Answer.unavailable("the cluster was restored, and can't yet tell what remains; refund an amount");
+                    : Answer.unavailable("the cluster was restored, and can't yet tell what remains");
         }
         if (orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 && checkout.order().legs().stream()
@@ -109,15 +109,15 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
 
     /** For a full refund that isn't refused. */
     boolean startsRefunds(CheckoutCommand.RefundAll asked) {
-        return !isKnown(asked) && isLive();
+        return !isKnown(asked) && hasResumed();
     }
 
     private boolean isKnown(CheckoutCommand.RefundAll asked) {
         return orchestrator.show(FullRefund.key(asked.checkout(), asked.id())) != Verdict.NOT_FOUND;
     }
 
-    private boolean isLive() {
-        return RecoveryStage.of(view.placement()) == RecoveryStage.LIVE;
+    private boolean hasResumed() {
+        return RecoveryStage.of(view.placement()).hasResumed();
     }
 
     /** One that has a part already is only put on record, or refused. */

@@ -274,9 +274,14 @@ final class DoubtedCheckouts {
     private @Nullable String termsOf(Row row) {
         boolean isLostRefund = row.ref.kind() == Kind.REFUND
                 && row.movement.type() == Movement.Type.REFUND
-                && shard.find(row.ref.owner()) != null
-                && shard.find(HeldCalls.keyOf(row.ref)) == null;
+                && isSaved(row.ref.owner())
+                && !isSaved(HeldCalls.keyOf(row.ref));
         return isLostRefund ? terms.of(row.ref, row.movement.id()) : "";
+    }
+
+    /** It reads no record, since a page of breaks may concern more evicted ones than can be fetched at once. */
+    private boolean isSaved(String key) {
+        return shard.isOpen(key) || history.find(key) != null;
     }
 
     /** Those of its captures and reversals. */

@@ -224,7 +224,8 @@ public final class CheckoutSteps {
                 }
                 yield perLeg == null
                         ? GatewayCall.PLAIN
-                        : new GatewayCall.OneLeg(LegTerms.label(sold(leg).split(), perLeg.captureId(leg)));
+                        : new GatewayCall.OneLeg(
+                                LegTerms.label(sold(leg).split(), perLeg.emptiedBefore(leg), perLeg.captureId(leg)));
             }
             case VOID, REVERSAL ->
                 new GatewayCall.Undoing(

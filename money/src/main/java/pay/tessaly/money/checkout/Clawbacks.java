@@ -80,6 +80,9 @@ public final class Clawbacks {
 
         /** Posts what the leg's change of a shared break should have. */
         void makeGood(Correction.Slip slip, String checkout, String seller, long nowMs);
+
+        /** Whether both operations' rows have been breaks, and the first came first in the feed. */
+        boolean cameInOrder(String checkout, String first, String second);
     }
 
     private final Orchestrator shard;
@@ -90,6 +93,10 @@ public final class Clawbacks {
         this.suspense = suspense;
         this.shard = shard;
         this.refundable = refundable;
+    }
+
+    Suspense breaks() {
+        return suspense.get();
     }
 
     /** Whether the fact agrees with those that its leg has already. */

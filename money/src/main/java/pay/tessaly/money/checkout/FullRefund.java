@@ -50,6 +50,14 @@ public record FullRefund(String seller, long createdAtMs, RefundNote note, List<
         return ids;
     }
 
+    /** The seller's in a set of legs, which are numbered likewise. */
+    static long bitOf(String seller, Order order) {
+        return 1L
+                << order.legs().stream()
+                        .filter(leg -> leg.seller().compareTo(seller) < 0)
+                        .count();
+    }
+
     public static boolean isKey(String key) {
         return key.indexOf('*') >= 0;
     }

@@ -2,7 +2,9 @@ package pay.tessaly.money.checkout;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -71,18 +73,26 @@ record LegPast(int restores, List<Taken> refunds, long won, long wonUnallocated)
      */
     @Nullable
     Funding withoutCard(Order.Leg leg, LegBalance now, long amount) {
-        Funding nothingLeft = amount == ALL && now.refundable(leg.split()) == 0 ? Funding.NONE : null;
+        Set<Funding> all = waysWithoutCard(leg, now, amount);
+        return all.stream().filter(shares -> !shares.isEmpty()).findFirst().orElse(all.isEmpty() ? null : Funding.NONE);
+    }
+
+    /** The same in every such state, the latest first. */
+    Set<Funding> waysWithoutCard(Order.Leg leg, LegBalance now, long amount) {
+        Set<Funding> ways = new LinkedHashSet<>();
+        if (amount == ALL && now.refundable(leg.split()) == 0) {
+            ways.add(Funding.NONE);
+        }
         for (Refunded then : states(leg, now)) {
             for (long disputed : new long[] {now.disputed(), Math.max(0, now.chargedBack + won)}) {
                 Funding shares = withoutCard(leg, then, disputed, amount);
-                if (shares != null && shares.isEmpty()) {
-                    nothingLeft = shares;
-                } else if (shares != null && new Refunded(0, shares.plus(now.fundingRefunded)).fitsIn(leg)) {
-                    return shares;
+                if (shares != null
+                        && (shares.isEmpty() || new Refunded(0, shares.plus(now.fundingRefunded)).fitsIn(leg))) {
+                    ways.add(shares);
                 }
             }
         }
-        return nothingLeft;
+        return ways;
     }
 
     private static @Nullable Funding withoutCard(Order.Leg leg, Refunded then, long disputed, long amount) {

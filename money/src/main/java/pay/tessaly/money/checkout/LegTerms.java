@@ -24,7 +24,7 @@ public record LegTerms(long amount, long fee, long tax, String id) implements En
 
     private static final String PER_LEG = "per_leg:";
     private static final Pattern LABEL =
-            Pattern.compile(PER_LEG + "([0-9]{1,12}):([0-9]{1,12}):([0-9]{1,12})(?::(.{1,64}))?");
+            Pattern.compile(PER_LEG + "([0-9]{1,12}):([0-9]{1,12}):([0-9]{1,12})(?:>([0-9]{1,18}))?(?::(.{1,64}))?");
     private static final int ID = 1;
 
     public LegTerms(long amount, long fee, long tax) {
@@ -50,9 +50,25 @@ public record LegTerms(long amount, long fee, long tax, String id) implements En
                 : null;
     }
 
-    /** What the gateway keeps with the capture, so that a restored cluster can book it as it was booked before. */
-    static String label(Split split, String id) {
-        return PER_LEG + split.amount() + ':' + split.fee() + ':' + split.tax() + (id.isEmpty() ? "" : ':' + id);
+    /**
+     * What the gateway keeps with the capture, so that a restored cluster can book it as it was booked before.
+     *
+     * @param emptiedBefore see {@link PerLeg#emptiedBefore}
+     */
+    static String label(Split split, long emptiedBefore, String id) {
+        return PER_LEG
+                + split.amount()
+                + ':'
+                + split.fee()
+                + ':'
+                + split.tax()
+                + (emptiedBefore == 0 ? "" : ">" + emptiedBefore)
+                + (id.isEmpty() ? "" : ':' + id);
+    }
+
+    static long emptiedBefore(String label) {
+        Matcher parts = LABEL.matcher(label);
+        return parts.matches() && parts.group(4) != null ? Long.parseLong(parts.group(4)) : 0;
     }
 
     /** Null for the label of any other capture. */
@@ -63,7 +79,7 @@ public record LegTerms(long amount, long fee, long tax, String id) implements En
                         Long.parseLong(parts.group(1)),
                         Long.parseLong(parts.group(2)),
                         Long.parseLong(parts.group(3)),
-                        requireNonNullElse(parts.group(4), ""))
+                        requireNonNullElse(parts.group(5), ""))
                 : null;
     }
 

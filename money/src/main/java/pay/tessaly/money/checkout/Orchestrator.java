@@ -103,7 +103,10 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.Signal signal ->
                 change(signal.id(), checkout -> signal(checkout, signal.action(), context), context);
             case CheckoutCommand.CaptureLeg(String id, String seller, LegTerms terms) ->
-                change(id, checkout -> PerLeg.capture(checkout, seller, terms, context), context);
+                change(
+                        id,
+                        checkout -> PerLeg.capture(checkout, seller, terms, refundable.emptied(checkout), context),
+                        context);
             case CheckoutCommand.CancelLeg(String id, String seller) ->
                 change(id, checkout -> PerLeg.cancel(checkout, seller, context), context);
             case CheckoutCommand.Challenged asked -> challenges.begin(asked, context);

@@ -47,6 +47,8 @@ public final class PerLeg implements Encodable {
     public static final String LEGS_ENDED = LEGS + "ended";
 
     private static final int CAPTURE_ID = 1;
+    private static final int EMPTIED_BEFORE = 2;
+    private static final int RESTORES = 3;
 
     public enum State {
         WAITING,
@@ -86,6 +88,8 @@ public final class PerLeg implements Encodable {
         Split terms;
 
         String captureId = "";
+        long emptiedBefore;
+        int restores;
         long endedAtMs;
     }
 
@@ -98,7 +102,8 @@ public final class PerLeg implements Encodable {
         this.legs = legs;
     }
 
-    static Verdict capture(Checkout checkout, String seller, LegTerms asked, Context context) {
+    /** @param emptiedBefore see {@link #emptiedBefore} */
+    static Verdict capture(Checkout checkout, String seller, LegTerms asked, long emptiedBefore, Context context) {
         int leg = checkout.order().legOf(seller);
         if (leg == NO_LEG) {
             return Verdict.SELLER_NOT_IN_CHECKOUT;
@@ -118,6 +123,10 @@ public final class PerLeg implements Encodable {
         shipped.state = State.CAPTURING;
         shipped.terms = terms;
         shipped.captureId = id;
+        if (context.level().atLeast(FeatureLevel.V0_6)) {
+            shipped.emptiedBefore = emptiedBefore;
+            shipped.restores = context.restores();
+        }
         context.effects().acceptedUnlessBy(checkout.requester().key(), act("leg.captured", id, checkout, leg));
         checkout.advance(context);
         return Verdict.OK;
@@ -268,6 +277,19 @@ public final class PerLeg implements Encodable {
         return legs.get(leg).captureId;
     }
 
+    /**
+     * The {@linkplain FullRefund#bitOf bits} of the funded legs that had nothing left to refund when this one's capture was asked for. A
+     * full refund with no card part leaves no other sign of which captures came after it.
+     */
+    long emptiedBefore(int leg) {
+        return legs.get(leg).emptiedBefore;
+    }
+
+    /** Whether its capture was booked after the shard's latest restore, and so perhaps out of its turn. */
+    boolean isCapturedSinceRestore(int leg, Context context) {
+        return legs.get(leg).restores == context.restores();
+    }
+
     /** For a leg that has ended. */
     public long endedAtMs(int leg) {
         return legs.get(leg).endedAtMs;
@@ -286,7 +308,11 @@ public final class PerLeg implements Encodable {
     @Override
     public void write(Encoder out) {
         out.list(legs, (leg, to) -> {
-            TaggedFields.writeIfAny(to).text(CAPTURE_ID, leg.captureId).end();
+            TaggedFields.writeIfAny(to)
+                    .text(CAPTURE_ID, leg.captureId)
+                    .number(EMPTIED_BEFORE, leg.emptiedBefore)
+                    .number(RESTORES, leg.restores)
+                    .end();
             to.choice(leg.state).number(leg.endedAtMs).flag(leg.terms != null);
             if (leg.terms != null) {
                 leg.terms.write(to);
@@ -297,7 +323,10 @@ public final class PerLeg implements Encodable {
     static PerLeg read(Decoder in) {
         return new PerLeg(in.list(from -> {
             Leg leg = new Leg();
-            leg.captureId = TaggedFields.readIfAny(from, CAPTURE_ID).text(CAPTURE_ID);
+            TaggedFields fields = TaggedFields.readIfAny(from, RESTORES);
+            leg.captureId = fields.text(CAPTURE_ID);
+            leg.emptiedBefore = fields.number(EMPTIED_BEFORE);
+            leg.restores = fields.count(RESTORES);
             leg.state = from.choice(State.ALL);
             leg.endedAtMs = from.number();
             leg.terms = from.flag() ? Split.read(from) : null;

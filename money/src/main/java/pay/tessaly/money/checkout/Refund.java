@@ -50,6 +50,7 @@ public final class Refund extends OneStepSaga {
     private static final int NOTE_LOST = TERMS + 5;
     private static final int LOST_PARTS = TERMS + 6;
     private static final int LOST_PARTS_WITHOUT_CALL = TERMS + 7;
+    private static final int LOST_TOTAL = LOST_PARTS_WITHOUT_CALL + 1;
 
     private final String key;
     private final String seller;
@@ -303,6 +304,7 @@ public final class Refund extends OneStepSaga {
                 .flag(NOTE_LOST, isNoteLost)
                 .number(LOST_PARTS, lostParts.begun())
                 .number(LOST_PARTS_WITHOUT_CALL, lostParts.withoutCall())
+                .number(LOST_TOTAL, lostParts.total())
                 .end();
         split().write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
@@ -310,7 +312,7 @@ public final class Refund extends OneStepSaga {
     }
 
     public static Refund read(String key, Decoder in) {
-        TaggedFields fields = TaggedFields.readIfAny(in, LOST_PARTS_WITHOUT_CALL);
+        TaggedFields fields = TaggedFields.readIfAny(in, LOST_TOTAL);
         Refund refund = new Refund(
                 key,
                 in.text(),
@@ -326,7 +328,8 @@ public final class Refund extends OneStepSaga {
         refund.terms = fields.text(TERMS);
         refund.followsRestore = fields.flag(FOLLOWS_RESTORE);
         refund.isNoteLost = fields.flag(NOTE_LOST);
-        refund.lostParts = new RefundTerms.Parts(fields.number(LOST_PARTS), fields.number(LOST_PARTS_WITHOUT_CALL));
+        refund.lostParts = new RefundTerms.Parts(
+                fields.number(LOST_PARTS), fields.number(LOST_PARTS_WITHOUT_CALL), fields.number(LOST_TOTAL));
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);

@@ -12,24 +12,31 @@ import pay.tessaly.money.journal.Split;
  * shares depend on the order in which the leg's refunds were asked for.
  *
  * <pre>
- * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] [*parts [-those without a call]] :created:key
+ * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] [*parts [-those without a call]] [=their total] :created:key
  * </pre>
  *
- * @param fullRefundParts for a part of a full refund that covers several legs, all its parts. Otherwise none
+ * @param fullRefundParts for a part of a full refund, all its parts. Otherwise none
  */
 public record RefundTerms(RefundShares shares, Parts fullRefundParts, long createdAtMs, String keyName) {
     private static final Pattern TEXT = Pattern.compile("(?<fee>\\d{1,18}):(?<tax>\\d{1,18})"
             + "(?:/(?<platform>\\d{1,12})/(?<usualFee>\\d{1,12})/(?<usualTax>\\d{1,12}))?"
             + "(?<sources>(?:\\+\\d{1,12}){0," + Funding.MAX_SOURCES + "})"
             + "(?:\\*(?<parts>\\d{1,18})(?:-(?<withoutCall>\\d{1,18}))?)?"
+            + "(?:=(?<total>\\d{1,15}))?"
             + ":(?<created>\\d{1,15}):(?<key>[!-~]{0,200})");
 
-    /** Each has a bit for a leg, by the sellers' names: the legs that got a part, and those whose part gave the card nothing. */
-    public record Parts(long begun, long withoutCall) {
-        static final Parts NONE = new Parts(0, 0);
+    /**
+     * The first two have a bit for each leg, by the sellers' names, if the full refund covers several.
+     *
+     * @param begun the legs that got a part
+     * @param withoutCall those whose part gave the card nothing
+     * @param total the sum of the parts. It is 0 below V0_6
+     */
+    public record Parts(long begun, long withoutCall, long total) {
+        static final Parts NONE = new Parts(0, 0, 0);
 
         Parts and(Parts more) {
-            return new Parts(begun | more.begun, withoutCall | more.withoutCall);
+            return new Parts(begun | more.begun, withoutCall | more.withoutCall, Math.max(total, more.total));
         }
 
         boolean hasCall(long bit) {
@@ -59,6 +66,9 @@ public record RefundTerms(RefundShares shares, Parts fullRefundParts, long creat
         if (fullRefundParts.withoutCall != 0) {
             text.append('-').append(fullRefundParts.withoutCall);
         }
+        if (fullRefundParts.total != 0) {
+            text.append('=').append(fullRefundParts.total);
+        }
         return text.append(':').append(createdAtMs).append(':').append(keyName).toString();
     }
 
@@ -85,7 +95,7 @@ public record RefundTerms(RefundShares shares, Parts fullRefundParts, long creat
         }
         Split usual = parts.group("platform") == null ? null : new Split(amount, usualFee, usualTax);
         var shares = new RefundShares(new Split(amount, fee, tax), funding, platformShare, usual);
-        var named = new Parts(number(parts, "parts"), number(parts, "withoutCall"));
+        var named = new Parts(number(parts, "parts"), number(parts, "withoutCall"), number(parts, "total"));
         return new RefundTerms(shares, named, number(parts, "created"), parts.group("key"));
     }
 

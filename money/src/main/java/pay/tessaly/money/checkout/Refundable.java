@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
@@ -12,6 +13,16 @@ import pay.tessaly.money.saga.Verdict;
 public record Refundable(ShardHistory history) {
     public long left(String checkout, Order.Leg leg) {
         return find(checkout, leg.seller()).refundable(leg.split());
+    }
+
+    /** See {@link PerLeg#emptiedBefore}. */
+    long emptied(Checkout checkout) {
+        return IntStream.range(0, checkout.order().legCount())
+                .filter(checkout::isSold)
+                .mapToObj(checkout::sold)
+                .filter(leg -> !leg.funding().isEmpty() && left(checkout.key(), leg) <= 0)
+                .mapToLong(leg -> FullRefund.bitOf(leg.seller(), checkout.order()))
+                .sum();
     }
 
     /** Whether the leg still has the fee and the tax that are asked for. An amount that isn't left fails in any case. */

@@ -88,7 +88,9 @@ record Refunds(
         if (asked instanceof CheckoutCommand.RefundAll all
                 && findFull(FullRefund.key(all.checkout(), all.id())) == null) {
             List<Part> parts = partsOf(all, of, false, context);
-            return isAnothersRefund(parts, of, context)
+            Verdict verdict = judge(parts, of, false, context).verdict();
+            return verdict == Verdict.ID_REUSED
+                    || verdict == Verdict.PARTS_UNKNOWN
                     || parts.stream()
                             .anyMatch(part -> part.made == null && part.sources == null && isFunded(of, part.leg));
         }
@@ -145,14 +147,33 @@ record Refunds(
         if (parts.stream().noneMatch(part -> checkout.isSold(part.leg, context.level()))) {
             return Verdict.NOT_COMPLETED;
         }
+        LostFullRefund.Finding found = judge(parts, checkout, mayCall, context);
+        return found.verdict() == Verdict.OK ? save(asked, found.parts(), checkout, context) : found.verdict();
+    }
+
+    private LostFullRefund.Finding judge(List<Part> parts, Checkout checkout, boolean mayCall, Context context) {
+        List<Part> made = parts.stream().filter(part -> part.made != null).toList();
+        if (context.isRestored() && context.level().atLeast(FeatureLevel.V0_6) && (!mayCall || !made.isEmpty())) {
+            // Only a full refund's own parts have its total.
+            return lostParts(made).total() == 0 && isAnothersRefund(made, checkout, context)
+                    ? new LostFullRefund.Finding(Verdict.ID_REUSED, parts)
+                    : new LostFullRefund(
+                                    checkout,
+                                    parts.stream().map(part -> part.to(null)).toList(),
+                                    refundable,
+                                    context)
+                            .find();
+        }
         if (isAnothersRefund(parts, checkout, context)) {
-            return Verdict.ID_REUSED;
+            return new LostFullRefund.Finding(Verdict.ID_REUSED, parts);
         }
-        if (!mayCall
+        boolean needsCall = !mayCall
                 && (parts.stream().anyMatch(part -> leftWithCard(part, checkout, context.level()) > 0)
-                        || parts.stream().allMatch(part -> part.sources == null || part.sources.isEmpty()))) {
-            return Verdict.WOULD_FAIL;
-        }
+                        || parts.stream().allMatch(part -> part.sources == null || part.sources.isEmpty()));
+        return new LostFullRefund.Finding(needsCall ? Verdict.WOULD_FAIL : Verdict.OK, parts);
+    }
+
+    private Reply save(CheckoutCommand.RefundAll asked, List<Part> parts, Checkout checkout, Context context) {
         Parts bits = bitsOf(parts, checkout, context.level());
         List<String> ids = new ArrayList<>();
         for (Part part : parts) {
@@ -174,7 +195,7 @@ record Refunds(
      * @param made after a restore, a part may be booked again before its full refund is sent again
      * @param sources its shares, if its full refund is sent again and it can have had no call
      */
-    private record Part(
+    record Part(
             String key,
             int leg,
             String seller,
@@ -182,12 +203,17 @@ record Refunds(
             @Nullable Refund made,
             @Nullable Funding sources) {
         Parts lostParts() {
-            return made == null || bit == 0 ? Parts.NONE : made.lostParts();
+            boolean isOfWiderOne = made != null && bit == 0 && made.lostParts().begun() != 0;
+            return made == null || isOfWiderOne ? Parts.NONE : made.lostParts();
+        }
+
+        Part to(@Nullable Funding shares) {
+            return new Part(key, leg, seller, bit, made, shares);
         }
     }
 
     /** The parts that a lost cluster began, as those that reached the gateway name them. */
-    private static Parts lostParts(List<Part> parts) {
+    static Parts lostParts(List<Part> parts) {
         return parts.stream().map(Part::lostParts).reduce(Parts.NONE, Parts::and);
     }
 
@@ -200,7 +226,17 @@ record Refunds(
         long withCall = parts.stream()
                 .mapToLong(part -> hasCall(part, checkout, level) ? part.bit : 0)
                 .sum();
-        return new Parts(begun, begun & ~withCall);
+        long total = parts.stream()
+                .mapToLong(part -> amountOf(part, checkout, level))
+                .sum();
+        return new Parts(begun, begun & ~withCall, level.atLeast(FeatureLevel.V0_6) ? total : 0);
+    }
+
+    private long amountOf(Part part, Checkout checkout, FeatureLevel level) {
+        if (part.made != null) {
+            return part.made.split().amount();
+        }
+        return part.sources != null ? part.sources.total() : Math.max(0, left(part, checkout, level));
     }
 
     private boolean hasCall(Part part, Checkout checkout, FeatureLevel level) {
@@ -279,15 +315,7 @@ record Refunds(
                 && (named.begun() & part.bit) == 0
                 && part.lostParts().begun() == 0);
         if (!mayCall || parts.stream().anyMatch(part -> part.made != null)) {
-            parts.replaceAll(part -> part.made != null
-                    ? part
-                    : new Part(
-                            part.key,
-                            part.leg,
-                            part.seller,
-                            part.bit,
-                            null,
-                            sourcesOf(part, named, checkout, context)));
+            parts.replaceAll(part -> part.made != null ? part : part.to(sourcesOf(part, named, checkout, context)));
         }
         return parts;
     }

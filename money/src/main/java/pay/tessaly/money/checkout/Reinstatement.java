@@ -119,8 +119,9 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         legs().forEach(leg -> {
             Trace capture = find(Kind.CAPTURE, leg);
             LegTerms terms = capture == null ? null : LegTerms.ofLabel(capture.reason());
-            if (terms != null) {
-                PerLeg.capture(checkout, sellerOf(leg), terms, context);
+            if (capture != null && terms != null) {
+                long emptied = LegTerms.emptiedBefore(capture.reason());
+                PerLeg.capture(checkout, sellerOf(leg), terms, emptied, context);
             }
         });
         if (voiding != null && hadExpired(voiding)) {

@@ -28,6 +28,8 @@ import pay.tessaly.money.saga.Verdict;
 
 /** One shard's breaks, and their entries. A restore can bring millions, so they live in the history, with a bit each here. */
 public final class Breaks implements Encodable, Clawbacks.Suspense {
+    private static final String OPERATION = "!operation";
+
     private final int shard;
     private final ShardHistory history;
     private final Books books;
@@ -77,9 +79,12 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
 
     /** Another gateway's operation may have taken the id. A failure has its operation's id, and a key of its own. */
     private String operationKey(Movement operation, String owner) {
-        String kind = operation.type().isFailure() ? "!failure" : "!operation";
-        String own = kind + '@' + owner + ':' + operation.id();
-        String plain = kind + ':' + operation.id();
+        return operationKey(operation.type().isFailure() ? "!failure" : OPERATION, operation.id(), owner);
+    }
+
+    private String operationKey(String kind, String id, String owner) {
+        String own = kind + '@' + owner + ':' + id;
+        String plain = kind + ':' + id;
         if (owner.isEmpty() || !books.level().atLeast(FeatureLevel.V0_4)) {
             return plain;
         }
@@ -88,6 +93,13 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
                 && !first.difference().owner().isEmpty()
                 && !first.difference().owner().equals(owner);
         return isTaken || firstOf(own) != null ? own : plain;
+    }
+
+    @Override
+    public boolean cameInOrder(String checkout, String first, String second) {
+        Break earlier = firstOf(operationKey(OPERATION, first, checkout));
+        Break later = firstOf(operationKey(OPERATION, second, checkout));
+        return earlier != null && later != null && earlier.number() < later.number();
     }
 
     /** The difference of an operation whose row is a break, resolved or not, because the shard has no record of it. */

@@ -37,7 +37,9 @@ public enum Verdict implements Reply {
     /** The gateways have a payout's amount together, but none has it alone. */
     SPREAD_OVER_GATEWAYS,
     /** A refund or payout would go to a gateway that takes none. */
-    GATEWAY_RETIRED;
+    GATEWAY_RETIRED,
+    /** After a restore: the records don't say what a full refund took. */
+    PARTS_UNKNOWN;
 
     public static final List<Verdict> ALL = List.of(values());
 

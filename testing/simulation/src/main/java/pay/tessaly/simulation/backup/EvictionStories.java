@@ -48,7 +48,8 @@ public final class EvictionStories implements Scenario {
             EvictionStories::webhookComesBack,
             EvictionStories::allRestartWithoutTheStore,
             EvictionStories::refundsStayOpenThroughASlowSplit,
-            EvictionStories::refundsAreLostWithATrailingArchive);
+            EvictionStories::refundsAreLostWithATrailingArchive,
+            EvictionStories::manyAreBookedFromASlowStore);
 
     public static final int COUNT = STORIES.size();
 
@@ -226,15 +227,28 @@ public final class EvictionStories implements Scenario {
         return world.placement().orElseThrow().splits().all().stream().filter(split -> split.stage() == stage);
     }
 
-    /** Of four lost refunds, two fail late. One of each kind is sent again. The fourth has then moved nothing, and is only a late fact. */
-    private void refundsAreLostWithATrailingArchive() {
+    /** A call has no time to fetch their orders one after another. */
+    private void manyAreBookedFromASlowStore() {
+        int lost = loseRefunds(EvictedOrders.COUNT - 1).size();
+        RestoreSteps steps = new RestoreSteps(world);
+        steps.await("can_resume");
+        store.delay(1000, 1000);
+        long startMs = time.nowMs();
+        steps.book();
+        Violation.unless(
+                time.nowMs() - startMs < 10_000, "%d refunds took %d ms to book", lost, time.nowMs() - startMs);
+        store.delay(1, 1);
+    }
+
+    /** The third and the fourth fail late. Returns their checkouts. */
+    private List<String> loseRefunds(int count) {
         client.await("PUT", Enabling.PATH, Enabling.waiting(false));
         awaitState("trailing");
         evict();
         storeNewBase();
         orders.rest();
         Runnable mend = store.refuseWrites(_ -> true);
-        List<String> ids = Stream.generate(orders::refundOne).limit(4).toList();
+        List<String> ids = Stream.generate(orders::refundOne).limit(count).toList();
         world.machines().forEach(Machine::destroy);
         ids.subList(2, 4).forEach(orders::failRefundLate);
         mend.run();
@@ -242,6 +256,12 @@ public final class EvictionStories implements Scenario {
         operator.start(operator.takeOver(() -> {}), 3);
         Promotion.expect(operator.tryToPromote(), "stage", "replaying");
         Violation.unless(orders.areEvicted(), "a restore needs room for evicted orders");
+        return ids;
+    }
+
+    /** Of four lost refunds, two fail late. One of each kind is sent again. The fourth has then moved nothing, and is only a late fact. */
+    private void refundsAreLostWithATrailingArchive() {
+        List<String> ids = loseRefunds(4);
         RestoreSteps steps = new RestoreSteps(world);
         steps.await("can_resume");
         List.of(ids.get(0), ids.get(2)).forEach(orders::askRefund);

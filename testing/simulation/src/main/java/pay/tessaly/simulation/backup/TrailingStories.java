@@ -6,6 +6,7 @@ import static pay.tessaly.simulation.backup.Promotion.expect;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.placement.ArchiveSetting;
@@ -33,7 +34,9 @@ public final class TrailingStories implements Scenario {
             TrailingStories::aSwitchLeavesTheLastEpochWhole,
             TrailingStories::aRestoreLosesOnlyTheLastSeconds,
             TrailingStories::waitingAgainLosesNothing,
-            TrailingStories::theLastCutKeepsWhatItNeeds);
+            TrailingStories::theLastCutKeepsWhatItNeeds,
+            TrailingStories::soIsOneBehindManyOtherBreaks,
+            TrailingStories::aStandbyThatIsLostAtItsClaimPassesTheLossOn);
 
     public static final int COUNT = STORIES.size();
 
@@ -106,6 +109,15 @@ public final class TrailingStories implements Scenario {
         recoversWithoutTheStoresWord(() -> sell("/v1/checkouts/second"));
     }
 
+    private void soIsOneBehindManyOtherBreaks() {
+        loseWithoutTheStoresWord(() -> sell("/v1/checkouts/second"));
+        time.passMs(MINUTE_MS);
+        for (int row = 0; row < 5000; row++) {
+            world.gateway().control("POST", "/sim/unknown-rows", "{\"currency\": \"USD\", \"amount\": 1}");
+        }
+        expect(operator.tryToPromote(), "stage", "replaying");
+    }
+
     private void soIsTheCaptureOfAHold() {
         expect(
                 client.await("PUT", "/v1/checkouts/second?wait=5", ORDER.formatted("manual", "a")),
@@ -115,13 +127,17 @@ public final class TrailingStories implements Scenario {
                 () -> expect(client.await("POST", "/v1/checkouts/second/capture?wait=9", ""), "status", "completed"));
     }
 
-    private void recoversWithoutTheStoresWord(Runnable sale) {
+    private void loseWithoutTheStoresWord(Runnable sale) {
         Runnable mend = store.cutOff(_ -> true);
         switchTo(false, "open");
         sale.run();
         world.machines().forEach(Machine::destroy);
         mend.run();
         loseAll();
+    }
+
+    private void recoversWithoutTheStoresWord(Runnable sale) {
+        loseWithoutTheStoresWord(sale);
         world.gateway()
                 .onCall((caller, request) ->
                         Violation.unless(request.method().equals("GET"), "%s wrote to the gateway again", caller));
@@ -133,6 +149,17 @@ public final class TrailingStories implements Scenario {
         Reply balance = client.await("GET", "/v1/accounts/seller:a:payable?currency=USD", "");
         Violation.unless(balance.number("balance") == 2000, "the lost sale wasn't booked once: %s", balance);
         Violation.unless(client.get("/v1/reconciliation").path("open_breaks").asInt() == 0, "its break is still open");
+    }
+
+    private void aStandbyThatIsLostAtItsClaimPassesTheLossOn() {
+        loseWithoutTheStoresWord(() -> sell("/v1/checkouts/second"));
+        String claim = new Names(operator.liveClusterId()).successor();
+        BooleanSupplier isClaimed = () -> store.objects().containsKey(claim);
+        time.repeat(
+                1000, () -> !isClaimed.getAsBoolean(), () -> client.call("POST", "/v1/restore/promote", "", _ -> {}));
+        Violation.unless(time.passUntil(isClaimed, MINUTE_MS), "the archive wasn't claimed");
+        loseAll();
+        expect(operator.tryToPromote(), "stage", "replaying");
     }
 
     /** The store hears nothing of the new epoch, and the nodes hear of it one by one. */

@@ -3,6 +3,7 @@ package pay.tessaly.simulation.carts;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -226,9 +227,11 @@ final class Cart {
                     || call.target.endsWith("/allocation") != allocations) {
                 continue;
             }
-            Consumer<String> again = target -> send(call.method, target, call.body.toString(), reply -> {
+            Consumer<String> again = target -> resend(call, target, reply -> {
                 Violation.unless(
-                        reply.isSuccess(),
+                        reply.isSuccess()
+                                && (!target.contains("/full-refunds/")
+                                        || reply.number("amount") == call.reply.number("amount")),
                         "%s with %s was first answered %s. The order is %s",
                         reply,
                         call.body,
@@ -242,6 +245,31 @@ final class Cart {
                             : () -> again.accept(call.target));
         }
         goOn();
+    }
+
+    private void resend(Call call, String target, Consumer<Reply> then) {
+        send(call.method, target, call.body.toString(), reply -> {
+            if (reply.text("code").equals("parts_unknown")) {
+                time.count("full refunds sent again by their parts", 1);
+                resendParts(
+                        call.reply.body().path("refunds").iterator(),
+                        () -> send(call.method, target, call.body.toString(), then));
+            } else {
+                then.accept(reply);
+            }
+        });
+    }
+
+    private void resendParts(Iterator<JsonNode> parts, Runnable then) {
+        if (!parts.hasNext()) {
+            then.run();
+            return;
+        }
+        JsonNode part = parts.next();
+        ObjectNode body = Orders.object()
+                .put("seller", Orders.nameOf(part))
+                .put("amount", part.path("amount").asLong());
+        send("PUT", path() + "/refunds/" + part.path("id").asString(), body.toString(), _ -> resendParts(parts, then));
     }
 
     private void await(String until, String... passing) {

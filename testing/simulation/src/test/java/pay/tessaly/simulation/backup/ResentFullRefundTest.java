@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -63,7 +62,7 @@ class ResentFullRefundTest {
         shop = new Shop(FeatureLevel.V0_4);
         captureALegLaterAndRestore(isFinished);
 
-        assertThat(refundAll().text("code")).isEqualTo("id_reused");
+        assertThat(refundAll().number("amount")).isEqualTo(1000);
         assertOnlyTheFirstPartIsMade();
     }
 
@@ -358,7 +357,6 @@ class ResentFullRefundTest {
     }
 
     @Test
-    @ExpectedToFail(value = "resent-full-refund-lacks-a-part", withExceptions = AssertionError.class)
     void norIsOneOfAFullRefundThatLeftNoTrace() {
         useUpTheCard("");
         shop.failLate(OperationType.REFUND);
@@ -368,7 +366,7 @@ class ResentFullRefundTest {
 
         Reply again = refundAll();
         assertThat(again.isSuccess() ? "" + again.number("amount") : again.text("code"))
-                .isIn("" + first, "never_made");
+                .isIn("" + first, "parts_unknown");
     }
 
     @Test
@@ -397,12 +395,104 @@ class ResentFullRefundTest {
         assertThat(replies).map(reply -> reply.number("amount")).containsExactly(800L);
     }
 
-    /** Leaves 200 of leg a, all of it the gift card's. */
-    private void useUpTheCard(String otherLegs) {
+    @Test
+    void oneOfAGiftCardTakesNoLegThatWasCapturedLater() {
+        captureGiftCardsLeg("");
+        refundAll();
+        shop.post("c/legs/b/capture");
+        restoreAndCaptureBoth();
+
+        assertThat(refundAll().number("amount")).isEqualTo(1000);
+        assertThat(List.of(shop.payable("a"), shop.payable("b"))).containsExactly(0L, 5000L);
+    }
+
+    @Test
+    void butOneWhoseCardPartNeverLeftIsNotTakenForThat() {
+        captureGiftCardsLeg("");
+        shop.post("c/legs/b/capture");
+        refundAllBut("f.all-2");
+        restoreAndCaptureBoth();
+
+        assertThat(refundAll().text("code")).isEqualTo("parts_unknown");
+    }
+
+    @Test
+    void norDoesItTakeALaterLegWithNoCard() {
+        captureGiftCardsLeg(", \"funding\": [{\"source\": \"gift\", \"amount\": 5000}]");
+        refundAll();
+        shop.post("c/legs/b/capture");
+        restoreAndCaptureBoth();
+
+        assertThat(refundAll().text("code")).isEqualTo("parts_unknown");
+        assertThat(refundAllByItsPart(1000).number("amount")).isEqualTo(1000);
+        assertThat(shop.payable("b")).isEqualTo(5000);
+    }
+
+    private void captureGiftCardsLeg(String fundingOfOther) {
+        shop.call("PUT", "/v1/checkouts/c?wait=2", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "manual", "legs": [
+                 {"seller": "a", "amount": 1000, "funding": [{"source": "gift", "amount": 1000}]},
+                 {"seller": "b", "amount": 5000%s}]}""".formatted(fundingOfOther));
+        shop.backUp();
+        shop.post("c/legs/a/capture");
+    }
+
+    private void restoreAndCaptureBoth() {
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        shop.post("c/legs/a/capture");
+        shop.post("c/legs/b/capture");
+    }
+
+    @Test
+    void anEmptyOneDoesNotTakeWhatCameBackLater() {
+        sellFunded("");
+        shop.refund("c", "a", 1000);
+        assertThat(refundAll().number("amount")).isZero();
+        shop.failLate(OperationType.REFUND);
+        shop.chargeBack("c");
+        restoreAndBook(1000);
+
+        assertThat(refundAll().text("code")).isEqualTo("parts_unknown");
+        assertThat(shop.payable("a")).isEqualTo(500);
+    }
+
+    @Test
+    void aPartThatNeverLeftTakesNoMoreThanItDid() {
+        shop.sell("c", "a", "b");
+        shop.refund("c", "b", 300);
+        shop.backUp();
+        refundAllBut("f.all-2");
+        shop.failLate(OperationType.REFUND);
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+
+        assertThat(refundAll().text("code")).isEqualTo("parts_unknown");
+        shop.call("PUT", "/v1/checkouts/c/refunds/f.all-2?wait=5", "{\"seller\": \"b\", \"amount\": 700}");
+        assertThat(refundAll().number("amount")).isEqualTo(1700);
+        assertThat(refunded()).containsExactly(1000L, 700L);
+    }
+
+    @Test
+    void aNewOneNeedNotWaitForTheFinish() {
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.sell("c", "a");
+
+        assertThat(refundAll().text("status")).isEqualTo("succeeded");
+    }
+
+    private void sellFunded(String otherLegs) {
         shop.call("PUT", "/v1/checkouts/c?wait=5", """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok",
                  "legs": [{"seller": "a", "amount": 1000, "funding": [{"source": "gift", "amount": 500}]}%s]}""".formatted(otherLegs));
         shop.backUp();
+    }
+
+    /** Leaves 200 of leg a, all of it the gift card's. */
+    private void useUpTheCard(String otherLegs) {
+        sellFunded(otherLegs);
         assertThat(shop.refund("c", "a", 600).number("card_amount")).isEqualTo(300);
         String capture = shop.made(OperationType.CAPTURE).stream()
                 .filter(each -> each.amount() == 500)
@@ -429,6 +519,11 @@ class ResentFullRefundTest {
         shop.world.time().passMs(5000);
         shop.steps.book();
         shop.world.time().passMs(5000);
+        if (path.equals(PATH) && card == 0) {
+            // It may as well have come after the money came back, and never have left.
+            assertThat(replies.removeFirst().text("code")).isEqualTo("parts_unknown");
+            replies.add(refundAllByItsPart(amount));
+        }
         finish();
 
         assertThat(replies).singleElement().matches(Reply::isSuccess);
@@ -436,6 +531,11 @@ class ResentFullRefundTest {
         assertThat(replies.getFirst().body().path("card_amount").asLong(amount)).isEqualTo(card);
         assertThat(refunded()).isEqualTo(before);
         assertThat(shop.steps.verify()).isEqualTo("passed");
+    }
+
+    private Reply refundAllByItsPart(long amount) {
+        shop.call("PUT", "/v1/checkouts/c/refunds/f.all-1?wait=5", "{\"seller\": \"a\", \"amount\": " + amount + "}");
+        return refundAll();
     }
 
     private Reply refundAll() {

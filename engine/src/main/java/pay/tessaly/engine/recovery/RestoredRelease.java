@@ -1,0 +1,25 @@
+package pay.tessaly.engine.recovery;
+
+import java.util.Map;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
+
+/** Which release's rules the lost cluster took requests by. */
+public final class RestoredRelease {
+    private static final String SETTING = "restored-release";
+
+    private RestoredRelease() {}
+
+    /** A cluster whose own restore wasn't finished may lack the requests of a still earlier one. */
+    public static Map<String, String> afterRestoreOf(Placement old) {
+        return RecoveryStage.of(old) == RecoveryStage.LIVE
+                ? Map.of(SETTING, old.featureLevel().name())
+                : Map.of();
+    }
+
+    /** Whether requests are being sent again that an earlier release may have confirmed, and that this one would refuse. */
+    public static boolean isEarlier(Placement placement) {
+        return RecoveryStage.of(placement) != RecoveryStage.LIVE
+                && !FeatureLevel.LATEST.name().equals(placement.settings().get(SETTING));
+    }
+}
