@@ -64,7 +64,7 @@ final class History implements ShardHistory {
     public long append(int kind, String key, Encodable value) {
         long position = end();
         value.write(record.clear().number(kind).text(key));
-        Invariant.check(record.size() < HistoryFile.MAX_RECORD_BYTES / 2, "a record is small");
+        Invariant.check(record.size() + Long.BYTES <= HistoryFile.MAX_RECORD_BYTES, "a record is small");
         if (!key.isEmpty()) {
             recent.put(key, position);
             uncountedKeys++;
@@ -159,8 +159,10 @@ final class History implements ShardHistory {
         }
         while (position < end()) {
             Item item = HistoryFile.next(in, position);
-            if (item == null) {
-                in = bytesAt(position, HistoryFile.MAX_RECORD_BYTES);
+            for (int bytes = HistoryFile.STRETCH_BYTES;
+                    item == null && bytes <= HistoryFile.MAX_RECORD_BYTES;
+                    bytes *= GROWTH) {
+                in = bytesAt(position, bytes);
                 item = HistoryFile.next(in, position);
             }
             if (item == null) {

@@ -16,7 +16,12 @@ import pay.tessaly.cluster.host.Disk;
  */
 final class HistoryFile {
     static final long START = Format.HISTORY.header().size();
-    static final int MAX_RECORD_BYTES = 64 << 10;
+
+    /** With its frame. The largest is a checkout at every limit, with the gateway's longest ids, which has about 140 KB. */
+    static final int MAX_RECORD_BYTES = 256 << 10;
+
+    /** Nearly every record is shorter, so reads try this much first. */
+    static final int STRETCH_BYTES = 64 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
     private static final int INDEX_STEP_BYTES = 1 << 20;
@@ -110,9 +115,12 @@ final class HistoryFile {
 
     /** Whole records from a position, each checked: at least one, and about {@code maxBytes} at most. */
     byte[] records(long from, long upTo, int maxBytes) {
-        byte[] bytes = read(from, (int) Math.min(upTo - from, Math.max(maxBytes, MAX_RECORD_BYTES)));
+        byte[] bytes = read(from, (int) Math.min(upTo - from, Math.max(maxBytes, STRETCH_BYTES)));
         Decoder in = new Decoder(bytes);
         if (in.checked() == null) {
+            if (maxBytes < MAX_RECORD_BYTES) {
+                return records(from, upTo, MAX_RECORD_BYTES);
+            }
             throw corrupt(from);
         }
         Decoder record;
@@ -153,9 +161,9 @@ final class HistoryFile {
         HistoryChecksums now = checksums;
         long first = outlines.end();
         long damageStart = 0;
-        for (long windowEnd = position; damageStart == 0 && windowEnd > first; windowEnd -= MAX_RECORD_BYTES) {
-            long from = Math.max(first, windowEnd - MAX_RECORD_BYTES);
-            byte[] around = file.read(from, (int) Math.min(upTo - from, 2L * MAX_RECORD_BYTES));
+        for (long windowEnd = position; damageStart == 0 && windowEnd > first; windowEnd -= STRETCH_BYTES) {
+            long from = Math.max(first, windowEnd - STRETCH_BYTES);
+            byte[] around = file.read(from, (int) Math.min(upTo - from, STRETCH_BYTES + MAX_RECORD_BYTES));
             for (int at = (int) (windowEnd - from) - 1; at >= 0; at--) {
                 int end = Frames.end(around, at, Math.min(around.length, at + MAX_RECORD_BYTES));
                 if (end != Frames.NONE && now.isIntact(around, at, end, from + at)) {

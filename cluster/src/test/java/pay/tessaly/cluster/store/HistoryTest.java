@@ -82,6 +82,27 @@ class HistoryTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @MethodSource("forms")
+    void theLargestRecordIsReadInEveryWay(HistoryChecksums.Plain plain) {
+        write(plain);
+        String text = "x".repeat(HistoryFile.MAX_RECORD_BYTES - 20);
+        long position = history.append(1, "large", out -> out.text(text));
+        long next = history.append(1, "after", out -> out.text("rest"));
+        history.flush();
+        stored.indexUpTo(history.end());
+        history = new History(stored, JOBS, history.end());
+
+        List<String> keys = new ArrayList<>();
+        history.scan(0, item -> keys.add(item.key()));
+        assertThat(keys).endsWith("large", "after");
+        assertThat(history.find("large").value().text()).isEqualTo(text);
+        assertThat(stored.records(position, next, 100)).hasSize((int) (next - position));
+        assertThat(stored.recordsReaching(position, position + 1, history.end()))
+                .hasSize((int) (next - position));
+        assertThat(stored.recordsIfAny(next - 1, history.end(), 100)).isEmpty();
+    }
+
     private void overwrite(long position, byte[] bytes) {
         Disk.File file = disk.open("shard/history");
         file.write(position, bytes, bytes.length);
