@@ -18,10 +18,16 @@ import pay.tessaly.money.saga.Verdict;
 /**
  * A place in each of several shards' histories, and the shard whose turn it is. Clients see it as opaque text. That also
  * names the cluster, since after a restore the same positions hold other records.
+ *
+ * @param marks whatever else a list must remember of each shard. Releases before 0.6 pass over them, and give none
  */
-public record Cursor(int turn, long[] positions) {
+public record Cursor(int turn, long[] positions, long[] marks) {
     /** Release 0.2 named none. */
     private static final long UNNAMED = 0;
+
+    public Cursor(int turn, long[] positions) {
+        this(turn, positions, new long[0]);
+    }
 
     /** The request's cursor into a feed. One from before a restore is good if its reader saw nothing that was lost.
      * One from before a split is at the start of the new shards.
@@ -63,7 +69,7 @@ public record Cursor(int turn, long[] positions) {
         if (Arrays.stream(cursor.positions).skip(shards.size()).anyMatch(position -> position != 0)) {
             throw Problem.unavailable("this node has yet to learn of a split");
         }
-        return new Cursor(cursor.turn % shards.size(), Arrays.copyOf(cursor.positions, shards.size()));
+        return new Cursor(cursor.turn % shards.size(), Arrays.copyOf(cursor.positions, shards.size()), cursor.marks);
     }
 
     private static Cursor parse(
@@ -75,23 +81,23 @@ public record Cursor(int turn, long[] positions) {
         try {
             Decoder in = new Decoder(Base64.getUrlDecoder().decode(text)).checked();
             if (in != null) {
-                Cursor cursor = new Cursor(
-                        in.count(),
-                        in.list(Decoder::number).stream()
-                                .mapToLong(Long::longValue)
-                                .toArray());
+                Cursor cursor = new Cursor(in.count(), numbers(in));
                 if (cursor.positions.length >= positions
                         && cursor.positions.length <= mostPositions
                         && cursor.turn < cursor.positions.length) {
                     cursor.requireSharedHistory(
                             in.remaining() > 0 ? in.number() : UNNAMED, exchange.placement(), survives);
-                    return cursor;
+                    return in.remaining() > 0 ? new Cursor(cursor.turn, cursor.positions, numbers(in)) : cursor;
                 }
             }
         } catch (IllegalArgumentException | MalformedException _) {
             // Answered below.
         }
         throw Problem.of(Verdict.BAD_CURSOR);
+    }
+
+    private static long[] numbers(Decoder in) {
+        return in.list(Decoder::number).stream().mapToLong(Long::longValue).toArray();
     }
 
     private void requireSharedHistory(long issuer, Placement placement, BiPredicate<Cursor, RestorePoint> survives) {
@@ -118,9 +124,12 @@ public record Cursor(int turn, long[] positions) {
     public String text(Placement issuer) {
         Encoder out = new Encoder().number(turn).number(positions.length);
         Arrays.stream(positions).forEach(out::number);
+        out.number(issuer.clusterId());
+        if (marks.length > 0) {
+            Arrays.stream(marks).forEach(out.number(marks.length)::number);
+        }
         return Base64.getUrlEncoder()
                 .withoutPadding()
-                .encodeToString(
-                        new Encoder().checked(out.number(issuer.clusterId())).toBytes());
+                .encodeToString(new Encoder().checked(out).toBytes());
     }
 }

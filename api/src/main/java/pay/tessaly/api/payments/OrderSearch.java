@@ -2,6 +2,7 @@ package pay.tessaly.api.payments;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import pay.tessaly.backoffice.search.Searched;
 import pay.tessaly.backoffice.search.Term;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
@@ -54,7 +56,11 @@ final class OrderSearch {
         @Nullable
         Searched searched;
 
-        Source(Shard shard, long before) {
+        /** See {@link Searched#asOf}. */
+        long asOf;
+
+        Source(Shard shard, long before, long asOf) {
+            this.asOf = asOf;
             this.shard = shard;
             next = before == 0 ? SearchQuery.FROM_THE_TOP : before;
         }
@@ -84,10 +90,12 @@ final class OrderSearch {
         this.exchange = exchange;
         this.term = term;
 
-        long[] places = (isList() ? Cursor.ofPage(exchange, 2) : Cursor.ofPageOfEach(exchange, shards)).positions();
+        Cursor cursor = isList() ? Cursor.ofPage(exchange, 2) : Cursor.ofPageOfEach(exchange, shards);
+        long[] places = cursor.positions();
+        long[] asOf = Arrays.copyOf(cursor.marks(), shards.size());
         listedBy = isList() ? places[1] : 0;
         sources = IntStream.range(0, shards.size())
-                .mapToObj(each -> new Source(shards.get(each), places[each]))
+                .mapToObj(each -> new Source(shards.get(each), places[each], asOf[each]))
                 .toList();
         limit = exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
         share = Math.min(limit, Math.max(2, MAX_PAGES_FETCHED * limit / shards.size()));
@@ -117,7 +125,9 @@ final class OrderSearch {
     }
 
     private Encodable query(Source source) {
-        return PartTag.SEARCH.address(new SearchQuery(term, source.next, share - source.hits.size()));
+        boolean isDated = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6);
+        return PartTag.SEARCH.address(new SearchQuery(
+                term, source.next, share - source.hits.size(), isDated ? source.asOf : SearchQuery.UNDATED));
     }
 
     /** Shards answer at different times, so ids that changed hands meanwhile would be missing, or there twice. */
@@ -143,7 +153,7 @@ final class OrderSearch {
     private void take(Source source, Decoder in) {
         Hits answer = Hits.read(in);
         Searched searched = Searched.read(in);
-        if (source.searched != null && !source.searched.equals(searched)) {
+        if (source.searched != null && !source.searched.coversSameIdsAs(searched)) {
             throw Problem.unavailable(SPLITTING);
         }
         source.searched = searched;
@@ -155,6 +165,7 @@ final class OrderSearch {
         }
         source.hits.addAll(answer.hits());
         source.next = answer.next();
+        source.asOf = Math.max(0, searched.asOf());
         isComplete &= answer.isComplete();
     }
 
@@ -174,6 +185,9 @@ final class OrderSearch {
                 ? new long[] {sources.getFirst().unshown(), listedBy}
                 : sources.stream().mapToLong(Source::unshown).toArray();
         boolean more = sources.stream().anyMatch(source -> source.unshown() != Hits.END && !source.isFilling());
-        return new Page(page, more ? new Cursor(0, places).text(exchange.placement()) : "", isComplete);
+        long[] asOf = sources.stream()
+                .mapToLong(source -> source.unshown() == Hits.END ? 0 : source.asOf)
+                .toArray();
+        return new Page(page, more ? new Cursor(0, places, asOf).text(exchange.placement()) : "", isComplete);
     }
 }

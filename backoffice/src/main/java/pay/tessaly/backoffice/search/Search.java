@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.HashRange;
@@ -25,6 +28,7 @@ final class Search {
     private static final int MAX_RUNS = 64;
 
     private static final int MAX_RECORDS = 512;
+    private static final int MAX_RECALLED = 4 * MAX_RECORDS;
 
     /** Unpacking more would hold the reactor for longer than that. */
     private static final int MAX_OPEN_CHECKOUTS = 5000;
@@ -46,26 +50,42 @@ final class Search {
     /** It goes on past these, so that they are all fetched at once. */
     private final List<Evicted> unfetched = new ArrayList<>();
 
+    /** A saga's place is that of its last record before this position, so that it stays put from page to page. */
+    private final long asOf;
+
+    /** The keys of the records that this answer has passed, and once needed, of those that earlier pages did. */
+    private final Set<String> passed = new HashSet<>();
+
+    private boolean knowsEarlierPages;
+    private final Indexer indexer;
+    private final StoredRuns stored;
     private int runs;
     private int records;
 
     /** All from here up has been looked at. */
     private long next;
 
-    Search(ShardHistory history, Orchestrator shard, SearchQuery query) {
+    Search(ShardHistory history, Orchestrator shard, SearchQuery query, Indexer indexer, StoredRuns stored) {
+        this.indexer = indexer;
+        this.stored = stored;
         this.history = history;
         this.shard = shard;
         this.query = query;
         term = query.term();
         next = query.before();
+        asOf = next >= IN_MEMORY ? history.end() : Math.max(next, query.asOf());
     }
 
-    Hits run(Indexer indexer, StoredRuns stored) {
+    long asOf() {
+        return asOf;
+    }
+
+    Hits run() {
         for (int step = 0; step < CATCH_UP_STEPS && indexer.behindBytes() > 0; step++) {
             indexer.scan();
         }
         boolean skipsOpen = term.field() != Term.Field.REFUNDS_OF && shard.openCheckoutCount() > MAX_OPEN_CHECKOUTS;
-        boolean isOver = (skipsOpen || visitMemory()) && visitUnstored(indexer) && visitRuns(stored);
+        boolean isOver = (skipsOpen || visitMemory()) && visitUnstored() && visitRuns();
         if (!unfetched.isEmpty()) {
             throw unfetched.getFirst();
         }
@@ -95,7 +115,8 @@ final class Search {
     }
 
     private void offerOpen(Saga saga, List<Hits.Hit> open) {
-        if (term.isIn(saga)) {
+        // One that has a record has its place there, but that record may lack its newest operations.
+        if (term.isIn(saga) && (term.field() == Term.Field.OPERATION || history.find(saga.key()) == null)) {
             long tie = HashRange.hash(saga.key()) >>> (Long.SIZE - TIE_BITS);
             long place = IN_MEMORY | (new Hits.Hit(0, saga).createdAtMs() << TIE_BITS) | tie;
             if (place < next) {
@@ -104,7 +125,7 @@ final class Search {
         }
     }
 
-    private boolean visitUnstored(Indexer indexer) {
+    private boolean visitUnstored() {
         for (Postings stretch : indexer.unstored()) {
             if (!stretch.visit(term.hash(), next, this::visitRecord)) {
                 return false;
@@ -113,7 +134,7 @@ final class Search {
         return true;
     }
 
-    private boolean visitRuns(StoredRuns stored) {
+    private boolean visitRuns() {
         long refundsFromMs = term.field() == Term.Field.REFUNDS_OF && shard.find(term.text()) instanceof Checkout owner
                 ? Math.max(1, owner.createdAtMs() - CLOCK_SKEW_MS)
                 : 0;
@@ -148,10 +169,35 @@ final class Search {
         return true;
     }
 
-    /** A checkout has a record for each time that it was parked or restated, and may be in memory again. */
+    /** As of {@link #asOf}. A checkout has a record for each time that it was parked or restated. */
     private boolean isLatest(ShardHistory.Item item) {
-        return !shard.isInMemory(item.key())
-                && requireNonNull(history.find(item.key())).position() == item.position();
+        long latest = requireNonNull(history.find(item.key())).position();
+        if (latest >= asOf && !knowsEarlierPages) {
+            recallEarlierPages();
+        }
+        return passed.add(item.key()) && (latest == item.position() || latest >= asOf);
+    }
+
+    /** Past its bounds, a saga that has changed since it was shown may be shown again. */
+    private void recallEarlierPages() {
+        knowsEarlierPages = true;
+        int[] left = {MAX_RECALLED};
+        LongPredicate recall = position -> {
+            boolean goesOn = position >= query.before() && left[0]-- > 0;
+            if (goesOn) {
+                passed.add(history.read(position).key());
+            }
+            return goesOn;
+        };
+        for (Postings stretch : indexer.unstored()) {
+            if (!stretch.visit(term.hash(), asOf, recall)) {
+                return;
+            }
+        }
+        var _ = stored.runs().reversed().stream()
+                .filter(run -> run.start() < asOf)
+                .limit(MAX_RUNS)
+                .allMatch(run -> run.visit(history, term.hash(), asOf, recall) && run.start() > query.before());
     }
 
     private void add(long place, Encodable subject) {

@@ -70,12 +70,12 @@ public final class SearchDuty implements Duty {
 
     private Reply answer(SearchQuery query) {
         Ownership ownership = shard.ownership();
-        Hits hits = ownership.isFilling()
-                ? new Hits(List.of(), query.before(), true)
-                : new Search(history, shard, query).run(indexer, stored);
+        Search search = new Search(history, shard, query, indexer, stored);
+        Hits hits = ownership.isFilling() ? new Hits(List.of(), query.before(), true) : search.run();
+        long asOf = query.asOf() == SearchQuery.UNDATED ? SearchQuery.UNDATED : search.asOf();
         return Reply.of(out -> {
             hits.write(out);
-            new Searched(shardId, ownership.isFilling(), ownership.lastHeir()).write(out);
+            new Searched(shardId, ownership.isFilling(), ownership.lastHeir(), asOf).write(out);
         });
     }
 

@@ -32,6 +32,7 @@ public final class IndexedShard {
     private Indexer indexer;
     private long nowMs = 1_800_000_000_000L;
     private long entries;
+    private long asOf;
 
     public IndexedShard(ShardHistory history, int stretchBytes) {
         this.history = history;
@@ -102,7 +103,9 @@ public final class IndexedShard {
     }
 
     public Hits ask(Term term, long before, int limit) {
-        Hits hits = new Search(history, orchestrator, new SearchQuery(term, before, limit)).run(indexer, stored);
+        Search search = new Search(history, orchestrator, new SearchQuery(term, before, limit, asOf), indexer, stored);
+        Hits hits = search.run();
+        asOf = search.asOf();
         return Hits.read(new Decoder(hits.toBytes()));
     }
 
