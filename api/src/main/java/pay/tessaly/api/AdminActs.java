@@ -2,10 +2,16 @@ package pay.tessaly.api;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.audit.SettingActs;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.money.part.AuditLog;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.money.part.AuditLog.Dated;
 import pay.tessaly.money.saga.Act;
 
 /** Names an admin's request for the audit log, by its path, and files it there. */
@@ -72,12 +78,30 @@ public record AdminActs(Exchange exchange) {
         if (act == null) {
             then.run();
         } else {
-            file(SettingActs.nameFor(exchange.reactor().loop().random().nextLong()), act, then);
+            Dated dated =
+                    dated(SettingActs.nameFor(exchange.reactor().loop().random().nextLong()), act);
+            keep(new DirectoryCommand.Configure(
+                    exchange.reactor().loop().random().nextLong(), dated.id(), SettingActs.valueOf(dated)));
+            file(dated, then);
         }
     }
 
-    /** It goes on after half a second at most. Acts with one id are filed once. */
-    void file(String id, Act act, Runnable then) {
+    /** The directory keeps it while the ledger is down, and this node while the directory is down too. */
+    private void keep(DirectoryCommand.Configure setting) {
+        exchange.reactor().router().write(Shard.DIRECTORY_ID, setting, answer -> {
+            if (!(answer instanceof Answer.Ok)) {
+                exchange.reactor().loop().schedule(FILING_MS, () -> keep(setting));
+            }
+        });
+    }
+
+    Dated dated(String id, Act act) {
+        return SettingActs.dated(
+                id, act, exchange.placement(), exchange.reactor().loop().wallMs());
+    }
+
+    /** It files the earlier ones first, and goes on after half a second at most. Acts with one id are filed once. */
+    void file(Dated act, Runnable then) {
         ArrayDeque<Runnable> waiting = new ArrayDeque<>(List.of(then));
         Runnable once = () -> {
             if (!waiting.isEmpty()) {
@@ -85,8 +109,11 @@ public record AdminActs(Exchange exchange) {
             }
         };
         exchange.reactor().loop().schedule(FILING_MS, once);
-        exchange.reactor()
-                .router()
-                .write(SettingActs.homeShard(exchange.placement()), AuditLog.file(id, act), _ -> once.run());
+        Placement placement = exchange.placement();
+        Stream<Dated> earlier = SettingActs.waitingIn(placement).stream().filter(each -> each.atMs() < act.atMs());
+        for (Encodable command :
+                SettingActs.filing(Stream.concat(earlier, Stream.of(act)).toList(), placement)) {
+            exchange.reactor().router().write(SettingActs.homeShard(placement), command, _ -> once.run());
+        }
     }
 }

@@ -49,7 +49,7 @@ public final class Api {
         return (request, respond) -> {
             Exchange exchange = new Exchange(
                     reactor, asProbe(request), respond, log, admission, survey, node.settingsReach(), budget);
-            exchange.run(() -> handle(exchange, find(exchange, templates, keys), keys, wakefulness));
+            exchange.serve(() -> handle(exchange, find(exchange, templates, keys), keys, wakefulness));
         };
     }
 
@@ -68,16 +68,33 @@ public final class Api {
             if (!scope.allows(route)) {
                 throw new Problem(403, "forbidden", "a key with the scope " + scope.label() + " can't make this call");
             }
+            if (!Scope.CHECKOUT.allows(route)
+                    && !route.has(Route.Trait.NEEDS_NO_DIRECTORY)
+                    && !ApiKey.ROOT.equals(exchange.key())
+                    && !exchange.hearsFromDirectory()) {
+                throw Problem.unavailable(
+                        "this node can't reach the directory, which may have revoked this key; TPAY_ADMIN_KEY works here");
+            }
+            if (route.isUnbounded()) {
+                exchange.key().limits().requireNone("make this call, which can let any amount be paid");
+            }
         }
         if (access != Route.Access.OPEN && access != Route.Access.SETUP && !node.isFounded()) {
             throw Problem.unavailable(node.whyNotReady());
         }
-        if (access == Route.Access.CHECKOUT && !exchange.isRead() && StandbySetting.isOn(exchange.placement())) {
-            throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
+        if (!exchange.isRead()
+                && !route.has(Route.Trait.SERVES_IN_STANDBY)
+                && StandbySetting.isOn(exchange.placement())) {
+            String why = "the cluster was restored, and waits for `tpay promote`";
+            throw access == Route.Access.ADMIN ? new Problem(409, "not_promoted", why) : Problem.unavailable(why);
         }
         // A callback tells of a fact, which is never out of date.
         if (!exchange.isRead() && access != Route.Access.GATEWAY && wakefulness.hasJustWoken()) {
             throw Problem.unavailable("this node has just woken from a stall, and can't tell how old this request is");
+        }
+        if (!exchange.isRead() && access == Route.Access.ADMIN) {
+            // Some of these name their actor only once they have acted.
+            var _ = Requesters.of(exchange);
         }
         route.handler().accept(exchange);
     }
@@ -115,7 +132,14 @@ public final class Api {
             throw Problem.unavailable("this node is out of touch with the cluster, so only TPAY_ADMIN_KEY works here");
         }
         if (key == null) {
-            throw new Problem(401, "unauthorized", "the Authorization header must be Bearer and a valid key");
+            Problem unknown =
+                    new Problem(401, "unauthorized", "the Authorization header must be Bearer and a valid key");
+            throw Keyring.mayBeStored(header) && exchange.reactor().view().hasPlacement()
+                    ? new BySettings(unknown)
+                    : unknown;
+        }
+        if (key.state() == ApiKey.State.REVOKED) {
+            throw new Problem(401, "unauthorized", "this key was revoked");
         }
         exchange.signIn(key);
         if (key.limits().expiresAtMs() != KeyLimits.NEVER
@@ -123,10 +147,10 @@ public final class Api {
             throw new Problem(401, "unauthorized", "this key has expired");
         }
         if (key.state() != ApiKey.State.LIVE) {
-            throw new Problem(
+            throw new BySettings(new Problem(
                     401,
                     "unauthorized",
-                    "this key is suspended, since the cluster was restored; an admin can run `tpay keys reinstate`");
+                    "this key is suspended, since the cluster was restored; an admin can run `tpay keys reinstate`"));
         }
         return key;
     }

@@ -16,6 +16,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.http.Request;
+import pay.tessaly.money.part.AuditLog.Dated;
 import pay.tessaly.money.saga.Act;
 
 /**
@@ -23,8 +24,9 @@ import pay.tessaly.money.saga.Act;
  * arrives late can't undo a later change. Each goes on once this node has it.
  *
  * @param subject for the audit log, if the path doesn't name what is changed. Null keeps the change out of that log
+ * @param step tells apart the changes that one request makes to the same settings
  */
-public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
+public record DirectoryWrites(Exchange exchange, @Nullable String subject, String step) {
     private static final String REQUEST_ID = "tpay-request-id";
     private static final long POLL_MS = 5;
     private static final int MAX_POLLS = 200;
@@ -34,6 +36,14 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
         this(exchange, "");
     }
 
+    public DirectoryWrites(Exchange exchange, @Nullable String subject) {
+        this(exchange, subject, "");
+    }
+
+    public DirectoryWrites step(String name) {
+        return new DirectoryWrites(exchange, subject, name);
+    }
+
     /** For a note of the cluster's own, which isn't what the request asked for. */
     public static DirectoryWrites unaudited(Exchange exchange) {
         return new DirectoryWrites(exchange, null);
@@ -41,13 +51,7 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
 
     /** Changes one of {@link Placement#settings}. An empty value removes it. */
     public void configure(String name, String value, Runnable then) {
-        if (act() != null) {
-            revise(idFor(name), SettingActs.nameFor(0), _ -> Map.of(name, value), MAX_REVISIONS, then);
-            return;
-        }
-        write(
-                new DirectoryCommand.Configure(idFor(name), name, value),
-                answer -> await(answer.number(), MAX_POLLS, then));
+        revise(name, _ -> Map.of(name, value), then);
     }
 
     /**
@@ -57,7 +61,7 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
      * @param changes may throw a refusal
      */
     public void revise(String prefix, Function<Placement, Map<String, String>> changes, Runnable then) {
-        revise(idFor(prefix), prefix, changes, MAX_REVISIONS, then);
+        revise(idFor(step.isEmpty() ? prefix : step), prefix, changes, MAX_REVISIONS, then);
     }
 
     private void revise(
@@ -68,14 +72,15 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
         Placement read = exchange.placement();
         Map<String, String> all = new TreeMap<>(changes.apply(read));
         boolean isInEffect = all.entrySet().stream()
-                .allMatch(each -> !each.getValue().isEmpty()
-                        && each.getValue().equals(read.settings().get(each.getKey())));
-        Act act = isInEffect ? null : act();
+                .allMatch(each -> each.getValue().isEmpty()
+                        ? each.getKey().startsWith(prefix) && !read.settings().containsKey(each.getKey())
+                        : each.getValue().equals(read.settings().get(each.getKey())));
+        Dated act = isInEffect ? null : act(id);
         if (act != null) {
-            all.put(settingOf(act, id), SettingActs.valueOf(act));
+            all.put(act.id(), SettingActs.valueOf(act));
         }
         // The home shard would file it anyway. Doing so here too lets the caller read it in the audit log at once.
-        Runnable onceSaved = act == null ? then : () -> new AdminActs(exchange).file(settingOf(act, id), act, then);
+        Runnable onceSaved = act == null ? then : () -> new AdminActs(exchange).file(act, then);
         write(new DirectoryCommand.Revise(id, prefix, read.settingsUnder(prefix), all), answer -> {
             long version = answer.number();
             await(
@@ -85,8 +90,10 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
         });
     }
 
-    private @Nullable Act act() {
-        return subject == null ? null : new AdminActs(exchange).act(subject);
+    private @Nullable Dated act(long change) {
+        AdminActs acts = new AdminActs(exchange);
+        Act act = subject == null ? null : acts.act(subject);
+        return act == null ? null : acts.dated(settingOf(act, change), act);
     }
 
     /** A step of a restore makes several changes, and can be repeated. It is listed once. */
@@ -98,21 +105,19 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
 
     public void setState(String node, Member.State state, Runnable then) {
         long id = idFor(node);
-        Act act = act();
-        Map<String, String> named = act == null ? Map.of() : Map.of(settingOf(act, id), SettingActs.valueOf(act));
-        exchange.reactor()
-                .router()
-                .write(
-                        Shard.DIRECTORY_ID,
-                        new DirectoryCommand.SetState(id, node, state, named),
-                        ok -> !ok.body().text().isEmpty(),
-                        answer -> exchange.run(() -> {
-                            String obstacle = Exchange.body(answer).text();
-                            if (!obstacle.isEmpty()) {
-                                throw new Problem(409, "cannot_change_node", obstacle);
-                            }
-                            then.run();
-                        }));
+        Dated act = act(id);
+        Map<String, String> named = act == null ? Map.of() : Map.of(act.id(), SettingActs.valueOf(act));
+        exchange.commit(
+                Shard.DIRECTORY_ID,
+                new DirectoryCommand.SetState(id, node, state, named),
+                ok -> !ok.body().text().isEmpty(),
+                answer -> {
+                    String obstacle = Exchange.body(answer).text();
+                    if (!obstacle.isEmpty()) {
+                        throw new Problem(409, "cannot_change_node", obstacle);
+                    }
+                    then.run();
+                });
     }
 
     /** All of the request counts, so a caller who uses one id for two requests loses neither. */
@@ -127,10 +132,18 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject) {
         return ByteBuffer.wrap(Sha256.newDigest().digest(all.toBytes())).getLong();
     }
 
-    private void write(DirectoryCommand command, Consumer<Decoder> then) {
-        exchange.reactor()
-                .router()
-                .write(Shard.DIRECTORY_ID, command, answer -> exchange.run(() -> then.accept(Exchange.body(answer))));
+    private void write(DirectoryCommand.Revise command, Consumer<Decoder> then) {
+        exchange.commit(
+                Shard.DIRECTORY_ID,
+                command,
+                DirectoryWrites::wasOutdated,
+                answer -> then.accept(Exchange.body(answer)));
+    }
+
+    private static boolean wasOutdated(Answer.Ok revised) {
+        Decoder answer = revised.body();
+        answer.number();
+        return !answer.flag();
     }
 
     private void await(long version, int pollsLeft, Runnable then) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,6 +43,8 @@ public final class Exchange {
     private static final Answer AT_CAPACITY = Answer.overloaded(Answer.AT_CAPACITY);
     private static final Response AT_CAPACITY_RESPONSE = Problem.of(AT_CAPACITY).toResponse();
 
+    private static final long CONFIRMATION_POLL_MS = 25;
+
     private final Reactor reactor;
     private final Consumer<Response> respond;
     private final Target target;
@@ -57,6 +60,12 @@ public final class Exchange {
     private ReadBudget.@Nullable Reservation reservation;
     private Request request;
     private boolean answered;
+    private Runnable handler = () -> {};
+    private long versionAtStart;
+    private boolean isRepeat;
+
+    /** The commands that were sent and not refused, and whatever else may have changed something. */
+    private int effects;
 
     Exchange(
             Reactor reactor,
@@ -94,6 +103,13 @@ public final class Exchange {
     /** The newest that this node has heard of, saved or not. */
     public Placement placement() {
         return reactor.view().newest();
+    }
+
+    /** Runs the request's handler. It may run once more, if it refused by settings that turn out to be old. */
+    void serve(Runnable whole) {
+        handler = whole;
+        versionAtStart = reactor.view().hasPlacement() ? placement().version() : 0;
+        run(whole);
     }
 
     void routed(RequestLog.Counted found) {
@@ -189,7 +205,7 @@ public final class Exchange {
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
         long sentMs = reactor.loop().nowMs();
         int leader = reactor.view().liveLeader(shard.id());
-        reactor.router().write(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
+        commit(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
             if (newWork != null) {
                 if (reactor.view().liveLeader(shard.id()) != leader) {
                     newWork.leaderChanged();
@@ -201,15 +217,40 @@ public final class Exchange {
             }
             if (answer instanceof Answer.Refused) {
                 // At a slow gateway most requests end here, so nothing is thrown.
-                Problem refusal = Problem.of(answer);
-                refuse(refusal, refusal.toResponse());
+                refuse(Problem.of(answer));
             } else {
-                run(() -> then.accept(open(answer)));
+                then.accept(open(answer));
             }
         });
         if (newWork != null) {
             newWork.sent();
         }
+    }
+
+    /**
+     * Like {@link #write}, for a caller that reads the answer itself.
+     *
+     * @param changedNothing whether the shard turned the command down
+     */
+    public void commit(int shard, Encodable command, Predicate<Answer.Ok> changedNothing, Consumer<Answer> then) {
+        effects++;
+        reactor.router()
+                .write(
+                        shard,
+                        command,
+                        changedNothing,
+                        answer -> run(() -> {
+                            if (answer instanceof Answer.Refused
+                                    || (answer instanceof Answer.Ok ok && changedNothing.test(ok))) {
+                                effects--;
+                            }
+                            then.accept(answer);
+                        }));
+    }
+
+    /** For a change that is made other than by {@link #commit}. From here on no answer says that nothing was saved. */
+    public void noteEffect() {
+        effects++;
     }
 
     /** See {@link DirectoryWrites#configure}. */
@@ -220,6 +261,12 @@ public final class Exchange {
     /** False while a key or a secret may have been withdrawn without this node knowing. */
     public boolean hasCurrentSettings() {
         return reactor.view().settings().isValid(startedMs);
+    }
+
+    /** Stricter than {@link #hasCurrentSettings}, for which most nodes may vouch while the directory decides without them. */
+    boolean hearsFromDirectory() {
+        SettingsLease lease = reactor.view().settings();
+        return lease.isConfirmedAfter(startedMs - lease.confirmationMs());
     }
 
     /** Goes on when a change that has just committed holds at every node, even at one that hasn't heard of it. */
@@ -361,7 +408,60 @@ public final class Exchange {
         }
     }
 
+    /** Refuses once the directory has confirmed this node's settings, or starts again if that brought newer ones. */
+    private void refuseOnceConfirmed(Problem refusal, long deadlineMs) {
+        if (answered || effects > 0) {
+            refuse(refusal);
+        } else if (reactor.view().settings().isConfirmedAfter(startedMs)) {
+            if (placement().version() == versionAtStart) {
+                refuse(refusal);
+            } else {
+                serveAgain();
+            }
+        } else if (reactor.loop().nowMs() >= deadlineMs) {
+            refuse(Problem.unavailable("this node can't reach the directory, so its settings may be old. By those, "
+                    + refusal.getMessage()));
+        } else {
+            reactor.loop().schedule(CONFIRMATION_POLL_MS, () -> refuseOnceConfirmed(refusal, deadlineMs));
+        }
+    }
+
+    private void serveAgain() {
+        if (reservation != null) {
+            reservation.release();
+            reservation = null;
+        }
+        isRepeat = true;
+        run(handler);
+    }
+
+    private void refuseBySettings(Problem refusal) {
+        if (isRepeat) {
+            refuse(refusal);
+        } else {
+            refuseOnceConfirmed(refusal, startedMs + reactor.view().settings().confirmationMs());
+        }
+    }
+
+    private boolean restsOnSettings(Problem problem) {
+        return (problem.status() == 404 || problem.status() == 409)
+                && route != null
+                && route.route().access() == Route.Access.ADMIN
+                && !route.route().has(Route.Trait.NEEDS_NO_DIRECTORY);
+    }
+
+    private void refuse(Problem problem) {
+        refuse(problem, problem.toResponse());
+    }
+
     private void refuse(Problem problem, Response response) {
+        if (effects > 0 && (problem.status() == 429 || problem.status() == 503)) {
+            refuse(new Problem(
+                    504,
+                    "outcome_unknown",
+                    "a part of the request may be saved, so send it again: " + problem.getMessage()));
+            return;
+        }
         if (!answered) {
             log.refused(this, route, problem);
         }
@@ -377,8 +477,14 @@ public final class Exchange {
     public void run(Runnable step) {
         try {
             step.run();
+        } catch (BySettings unconfirmed) {
+            refuseBySettings(unconfirmed.refusal());
         } catch (Problem problem) {
-            refuse(problem, problem.toResponse());
+            if (restsOnSettings(problem)) {
+                refuseBySettings(problem);
+            } else {
+                refuse(problem);
+            }
         } catch (RuntimeException bug) {
             log.failed(this, route, bug);
             respond(new Problem(500, "internal_error", "the node's log has the cause").toResponse());

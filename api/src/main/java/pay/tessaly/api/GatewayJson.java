@@ -60,7 +60,7 @@ public final class GatewayJson {
                     + fields.nameOf(GATEWAY) + "; it waits for `tpay recover --gateways`");
         }
         if (entry == null) {
-            throw fields.invalid(GATEWAY, "is not the name of one of the cluster's gateways");
+            throw new BySettings(fields.invalid(GATEWAY, "is not the name of one of the cluster's gateways"));
         }
         return entry;
     }

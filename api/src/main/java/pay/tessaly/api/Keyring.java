@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.placement.Placement;
@@ -15,6 +16,7 @@ import pay.tessaly.cluster.route.View;
 /** Recognises keys on one reactor. It compares their hashes, or else all their bytes, so the timing gives no key away. */
 public final class Keyring {
     private static final String SCHEME = "Bearer ";
+    private static final Pattern STORED = Pattern.compile("(?i:bearer) tpk_[0-9a-f]{64}");
 
     private final View view;
     private final MessageDigest digest = Sha256.newDigest();
@@ -35,7 +37,12 @@ public final class Keyring {
         byHash.put(rootHash, ApiKey.ROOT);
     }
 
-    /** The key in an Authorization header, or null if it is unknown or revoked. */
+    /** Whether the header has the form of a key that another node may just have made. */
+    static boolean mayBeStored(@Nullable String header) {
+        return header != null && STORED.matcher(header).matches();
+    }
+
+    /** The key in an Authorization header, in whatever state, or null if it is unknown. */
     @SuppressWarnings("ReferenceEquality")
     public @Nullable ApiKey find(@Nullable String header) {
         if (header == null) {
@@ -65,9 +72,7 @@ public final class Keyring {
         lastKey = null;
         byHash.clear();
         for (ApiKey key : ApiKey.all(placement.settings())) {
-            if (key.state() != ApiKey.State.REVOKED) {
-                byHash.put(ByteBuffer.wrap(HexFormat.of().parseHex(key.sha256())), key);
-            }
+            byHash.put(ByteBuffer.wrap(HexFormat.of().parseHex(key.sha256())), key);
         }
         byHash.put(rootHash, ApiKey.ROOT);
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.api;
 
+import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
@@ -12,6 +13,9 @@ import pay.tessaly.money.saga.Signature;
 public final class Requesters {
     private static final String ACTOR = "tpay-actor";
     private static final int MAX_ACTOR_CHARS = 255;
+
+    /** As RFC 8187 has it, for a client whose headers can only be ASCII. */
+    private static final String ENCODED = "UTF-8''";
 
     private Requesters() {}
 
@@ -41,9 +45,21 @@ public final class Requesters {
     }
 
     /** A header has a character for each byte. Some clients send a name as UTF-8, and others as Latin-1. */
-    private static String actor(String header) {
+    private static String decoded(String header) {
+        if (header.startsWith(ENCODED)) {
+            try {
+                return URLDecoder.decode(
+                        header.substring(ENCODED.length()).replace("+", "%2B"), StandardCharsets.UTF_8);
+            } catch (IllegalArgumentException _) {
+                throw Problem.invalid("Tpay-Actor", "has a % that two hex digits don't follow");
+            }
+        }
         String utf8 = new String(header.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8);
-        String actor = Valid.text("Tpay-Actor", utf8.indexOf('\uFFFD') < 0 ? utf8 : header, MAX_ACTOR_CHARS);
+        return utf8.indexOf('\uFFFD') < 0 ? utf8 : header;
+    }
+
+    private static String actor(String header) {
+        String actor = Valid.text("Tpay-Actor", decoded(header), MAX_ACTOR_CHARS);
         if (actor.chars().anyMatch(Character::isISOControl)) {
             throw Problem.invalid("Tpay-Actor", "must have no control character");
         }

@@ -1,15 +1,59 @@
 package pay.tessaly.api;
 
+import java.util.Set;
 import java.util.function.Consumer;
 
-/** One call of the API. */
-public record Route(String method, String path, Access access, Consumer<Exchange> handler) {
+/**
+ * One call of the API.
+ *
+ * @param scopes those that may make it besides the ones that {@link Scope#allows} gives its access to
+ * @param traits {@link Api} refuses whatever these don't allow
+ */
+public record Route(
+        String method, String path, Access access, Set<Scope> scopes, Set<Trait> traits, Consumer<Exchange> handler) {
     /** What an event or a line of a list costs of the {@link ReadBudget}, where an entry of the journal costs one. */
     public static final int ROWS_PER_LISTED = 5;
 
     public static final int ROWS_PER_SEARCH = 5000;
 
     private static final int USUAL_LIMIT = 100;
+
+    public Route(String method, String path, Access access, Consumer<Exchange> handler) {
+        this(method, path, access, Set.of(), Set.of(), handler);
+    }
+
+    public Route alsoFor(Scope... others) {
+        return new Route(method, path, access, Set.of(others), traits, handler);
+    }
+
+    public Route that(Trait... declared) {
+        return new Route(method, path, access, scopes, Set.of(declared), handler);
+    }
+
+    public Route handledBy(Consumer<Exchange> other) {
+        return new Route(method, path, access, scopes, traits, other);
+    }
+
+    public boolean has(Trait trait) {
+        return traits.contains(trait);
+    }
+
+    /** Whether it can move any amount, as far as it has declared. A key with a {@code max_amount} can't make such a call. */
+    public boolean isUnbounded() {
+        return (access == Access.CHECKOUT || access == Access.FINANCE)
+                && !has(Trait.CHECKS_AMOUNT)
+                && !has(Trait.MOVES_NO_MONEY);
+    }
+
+    public enum Trait {
+        /** Its handler holds what it moves against the {@link KeyLimits}. */
+        CHECKS_AMOUNT,
+        MOVES_NO_MONEY,
+        /** A write that a cluster serves before its promotion. Another take-over drops all that a standby has saved. */
+        SERVES_IN_STANDBY,
+        /** An operator needs it while the directory is down, so neither its key nor its refusals wait for that. */
+        NEEDS_NO_DIRECTORY
+    }
 
     /** A read whose cost grows with its parameter {@code limit}, and which therefore waits for the {@link ReadBudget}. */
     public static Route listing(String path, int maxLimit, Consumer<Exchange> handler) {

@@ -1,7 +1,6 @@
 package pay.tessaly.api;
 
 import java.util.Arrays;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.json.Json;
 
@@ -20,9 +19,6 @@ public enum Scope {
     /** The events, without card tokens, and the journal. For a warehouse. */
     EXPORT;
 
-    private static final Set<String> SUPPORT_READS =
-            Set.of("/v1/session", "/v1/search/checkouts", "/v1/recent-checkouts", "/v1/stuck-checkouts");
-
     public String label() {
         return Json.name(this).replace('_', '-');
     }
@@ -36,31 +32,13 @@ public enum Scope {
 
     public boolean allows(Route route) {
         return this == ADMIN
+                || route.scopes().contains(this)
                 || switch (route.access()) {
                     case OPEN, GATEWAY -> true;
-                    case READ -> mayRead(route.path());
-                    case CHECKOUT -> this == CHECKOUT || (this == SUPPORT && givesMoneyBack(route.path()));
+                    case READ -> this == FINANCE || this == READ_ONLY;
+                    case CHECKOUT -> this == CHECKOUT;
                     case FINANCE -> this == FINANCE;
                     case SETUP, ADMIN -> false;
                 };
-    }
-
-    private boolean mayRead(String path) {
-        return switch (this) {
-            case FINANCE, READ_ONLY, ADMIN -> true;
-            case CHECKOUT -> isAboutOneCheckout(path);
-            case SUPPORT -> (isAboutOneCheckout(path) && !path.endsWith("/funds")) || SUPPORT_READS.contains(path);
-            case EXPORT -> path.equals("/v1/events") || path.equals("/v1/journal");
-            case METRICS -> path.equals("/metrics");
-        };
-    }
-
-    private static boolean givesMoneyBack(String path) {
-        return path.endsWith("/cancel") || path.endsWith("refunds/{id}");
-    }
-
-    /** A checkout's entries are part of the ledger: they show fees, adjustments and what finance did about a break. */
-    private static boolean isAboutOneCheckout(String path) {
-        return path.startsWith("/v1/checkouts/") && !path.endsWith("/entries");
     }
 }

@@ -25,6 +25,7 @@ record UnsentTransfers(Set<String> waiting, Set<String> failed) {
     static void fail(Exchange exchange, List<String> ids, Consumer<UnsentTransfers> then) {
         ask(exchange, ids.stream().flatMap(UnsentTransfers::namesOf).toList(), false, found -> {
             List<String> names = ids.stream().map(found::require).toList();
+            exchange.noteEffect();
             ask(exchange, names, true, now -> {
                 names.forEach(now::require);
                 then.accept(now);

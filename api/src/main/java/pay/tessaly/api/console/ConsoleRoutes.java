@@ -10,6 +10,8 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.query.Inspection;
@@ -29,13 +31,17 @@ public final class ConsoleRoutes {
     public static List<Route> of(Node node, OverviewHistory overviews, List<Route> sandbox) {
         PaymentLists lists = new PaymentLists(node);
         List<Route> routes = new ArrayList<>(List.of(
-                new Route("GET", "/v1/session", Access.READ, exchange -> session(exchange, node, !sandbox.isEmpty())),
-                new Route("GET", "/v1/overview", Access.READ, overviews.present()::serve),
+                new Route("GET", "/v1/session", Access.READ, exchange -> session(exchange, node, !sandbox.isEmpty()))
+                        .alsoFor(Scope.SUPPORT)
+                        .that(Trait.NEEDS_NO_DIRECTORY),
+                new Route("GET", "/v1/overview", Access.READ, overviews.present()::serve)
+                        .that(Trait.NEEDS_NO_DIRECTORY),
                 Route.searching("/v1/overview/history", overviews::serve),
-                new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck),
+                new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck).alsoFor(Scope.SUPPORT),
                 new Route("GET", "/v1/stuck-transfers", Access.READ, lists::stuckTransfers),
-                Route.searching("/v1/recent-checkouts", lists::recent),
-                new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false)),
+                Route.searching("/v1/recent-checkouts", lists::recent).alsoFor(Scope.SUPPORT),
+                new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false))
+                        .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
                 new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))));
         routes.add(SettleRoute.ROUTE);
         routes.addAll(sandbox);

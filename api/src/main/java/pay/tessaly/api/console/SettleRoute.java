@@ -10,7 +10,6 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.gateway.ManualSettlement.Report;
@@ -48,6 +47,8 @@ final class SettleRoute {
                     .log("the key {} says that a call {}", exchange.keyName(), body.text("outcome"));
         }
         int shard = exchange.placement().owner(ShardKinds.of(ref), ref.owner()).id();
+        // The leader may take the word although its answer is lost.
+        exchange.noteEffect();
         exchange.reactor()
                 .router()
                 .read(
@@ -68,15 +69,14 @@ final class SettleRoute {
     /** On the payment's own shard, and before the answer. The word is repeated until the call has ended, and listed once. */
     private static void file(Exchange exchange, int shard, Act act, Report report) {
         if (exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
-            exchange.reactor()
-                    .router()
-                    .write(
-                            shard,
-                            AuditLog.file(act.type() + ' ' + report.attempt() + ' ' + act.id(), act),
-                            answer -> exchange.run(() -> {
-                                Exchange.open(answer instanceof Answer.Ok ? answer : new Answer.Unknown());
-                                show(exchange, report);
-                            }));
+            exchange.commit(
+                    shard,
+                    AuditLog.file(act.type() + ' ' + report.attempt() + ' ' + act.id(), act),
+                    _ -> false,
+                    answer -> {
+                        Exchange.open(answer);
+                        show(exchange, report);
+                    });
         } else {
             show(exchange, report);
         }
@@ -132,9 +132,10 @@ final class SettleRoute {
                 asked.operation().isEmpty() ? null : conflict("already_settled", "that attempt moved no money");
             case NO_SUCH_CALL -> Problem.notFound("no payment has made that call");
             case WRONG_OPERATION ->
-                Problem.invalid(
-                        "gateway_operation",
-                        "is unknown at the gateway, or has another type, reference, amount, currency or parent");
+                new Problem(
+                        422,
+                        "wrong_operation",
+                        "gateway_operation is unknown at the gateway, or has another type, reference, amount, currency or parent");
             case GATEWAY_SILENT -> Problem.unavailable("the gateway doesn't answer a read of that operation");
             case PENDING_AT_GATEWAY ->
                 conflict("pending_at_gateway", "the gateway has the operation, and only it can decide it");

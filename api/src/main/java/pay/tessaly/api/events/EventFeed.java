@@ -8,6 +8,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FeedPager;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Scope;
 import pay.tessaly.backoffice.events.Event;
 import pay.tessaly.backoffice.events.EventPage;
 import pay.tessaly.backoffice.events.EventQuery;
@@ -26,7 +27,8 @@ import pay.tessaly.http.Response;
 
 /** One page of events. */
 public final class EventFeed implements FeedPager.Feed<Event> {
-    public static final Route ROUTE = new Route("GET", "/v1/events", Route.Access.READ, EventFeed::handle);
+    public static final Route ROUTE =
+            new Route("GET", "/v1/events", Route.Access.READ, EventFeed::handle).alsoFor(Scope.EXPORT);
 
     private static final int MAX_LIMIT = 1000;
     private static final int MAX_PARTS = 1000;

@@ -10,11 +10,11 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -36,7 +36,7 @@ public final class AdjustmentRoutes {
     private static final String ADJUSTMENT = "/v1/sellers/{seller}/adjustments/{id}";
 
     public static final List<Route> ALL = List.of(
-            new Route("PUT", ADJUSTMENT, Access.FINANCE, AdjustmentRoutes::post),
+            new Route("PUT", ADJUSTMENT, Access.FINANCE, AdjustmentRoutes::post).that(Trait.CHECKS_AMOUNT),
             new Route("GET", ADJUSTMENT, Access.READ, AdjustmentRoutes::read));
 
     private AdjustmentRoutes() {}
@@ -118,17 +118,12 @@ public final class AdjustmentRoutes {
                 });
     }
 
-    /** The home shard will post it anyway, so a refusal here must not read as "nothing saved". */
+    /** The home shard will post it anyway, and its claim has named who asked. */
     private static void postClaimed(Exchange exchange, Entry entry) {
-        exchange.reactor()
-                .router()
-                .write(
-                        Ledgers.of(exchange, entry.seller()).id(),
-                        new LedgerCommand.OfFinance(new FinanceCommand.Adjust(entry)),
-                        answer -> exchange.run(() -> show(
-                                exchange,
-                                entry.seller(),
-                                Exchange.open(answer instanceof Answer.Ok ? answer : new Answer.Unknown()))));
+        exchange.write(
+                Ledgers.of(exchange, entry.seller()),
+                new LedgerCommand.OfFinance(new FinanceCommand.Adjust(entry)),
+                answer -> show(exchange, entry.seller(), answer));
     }
 
     private static Account account(Fields body, String field, String seller) {

@@ -8,9 +8,9 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.backup.RestoreHolds;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -29,7 +29,7 @@ public record HoldRoutes(boolean forAll) {
     private Stream<Route> routes() {
         String holds = forAll ? "/v1/payout-holds" : "/v1/sellers/{seller}/payout-holds";
         return Stream.of(
-                new Route("PUT", holds + "/{id}", Access.FINANCE, this::place),
+                new Route("PUT", holds + "/{id}", Access.FINANCE, this::place).that(Trait.MOVES_NO_MONEY),
                 new Route("DELETE", holds + "/{id}", Access.FINANCE, this::release),
                 new Route("GET", holds + "/{id}", Access.READ, this::read),
                 new Route("GET", holds, Access.READ, this::list));
@@ -78,18 +78,12 @@ public record HoldRoutes(boolean forAll) {
         var copy = new LedgerCommand.OfFinance(new FinanceCommand.CopyHold(hold));
         int[] unanswered = {shards.size()};
         for (Shard shard : shards) {
-            exchange.reactor()
-                    .router()
-                    .write(
-                            shard.id(),
-                            copy,
-                            answer -> exchange.run(() -> {
-                                // The hold is saved, so a refusal here must not read as "nothing saved".
-                                Exchange.body(answer instanceof Answer.Ok ? answer : new Answer.Unknown());
-                                if (--unanswered[0] == 0) {
-                                    exchange.json(200, json -> show(hold, json));
-                                }
-                            }));
+            exchange.commit(shard.id(), copy, _ -> false, answer -> {
+                Exchange.body(answer);
+                if (--unanswered[0] == 0) {
+                    exchange.json(200, json -> show(hold, json));
+                }
+            });
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FeedPager;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.Target;
 import pay.tessaly.api.Times;
 import pay.tessaly.api.Views;
@@ -49,7 +50,7 @@ public final class JournalExport {
     private JournalExport() {}
 
     public static Route route() {
-        return new Route("GET", "/v1/journal", Route.Access.READ, JournalExport::serve);
+        return new Route("GET", "/v1/journal", Route.Access.READ, JournalExport::serve).alsoFor(Scope.EXPORT);
     }
 
     private static void serve(Exchange exchange) {

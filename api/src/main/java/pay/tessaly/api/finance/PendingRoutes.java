@@ -8,6 +8,8 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
@@ -28,8 +30,8 @@ public final class PendingRoutes {
     private static final String LEG = "/v1/checkouts/{id}/legs/{seller}";
 
     public static final List<Route> ALL = List.of(
-            new Route("POST", LEG + "/release", Access.CHECKOUT, PendingRoutes::release),
-            new Route("GET", LEG + "/funds", Access.READ, PendingRoutes::read),
+            new Route("POST", LEG + "/release", Access.CHECKOUT, PendingRoutes::release).that(Trait.CHECKS_AMOUNT),
+            new Route("GET", LEG + "/funds", Access.READ, PendingRoutes::read).alsoFor(Scope.CHECKOUT),
             Route.listing("/v1/sellers/{seller}/pending-funds", Ledgers.MAX_LIMIT, PendingRoutes::list));
 
     private static final String UNTOLD = "the release is on its way to its checkout's shard; send it again";
@@ -46,6 +48,13 @@ public final class PendingRoutes {
                 found -> {
                     Checkout checkout = Checkout.read(id, found);
                     requireDeferredSale(checkout, seller);
+                    exchange.key()
+                            .limits()
+                            .require(
+                                    checkout.order().currency(),
+                                    checkout.sold(checkout.order().legOf(seller))
+                                            .split()
+                                            .amount());
                     exchange.write(
                             Ledgers.of(exchange, seller),
                             Requesters.signUnlessBy(

@@ -9,6 +9,7 @@ import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Times;
 import pay.tessaly.base.Decoder;
@@ -37,18 +38,18 @@ public final class RunRoutes {
     public static final List<Route> ALL = List.of(
             new Route("PUT", RUN, Access.FINANCE, RunRoutes::start),
             new Route("GET", RUN, Access.READ, RunRoutes::read),
-            new Route("POST", RUN + "/cancel", Access.FINANCE, RunRoutes::cancel),
+            new Route("POST", RUN + "/cancel", Access.FINANCE, RunRoutes::cancel).that(Trait.MOVES_NO_MONEY),
             new Route("GET", "/v1/payout-runs", Access.READ, RunRoutes::list),
             new Route("PUT", SCHEDULE, Access.FINANCE, RunRoutes::addSchedule),
             new Route("GET", SCHEDULE, Access.READ, RunRoutes::readSchedule),
-            new Route("DELETE", SCHEDULE, Access.FINANCE, RunRoutes::stopSchedule),
+            new Route("DELETE", SCHEDULE, Access.FINANCE, RunRoutes::stopSchedule).that(Trait.MOVES_NO_MONEY),
             new Route("GET", "/v1/payout-schedules", Access.READ, RunRoutes::listSchedules));
 
     private RunRoutes() {}
 
     private static void start(Exchange exchange) {
         String id = id(exchange, Run.MAX_ID_CHARS);
-        exchange.key().limits().requireNone("start a payout run, which pays any balance");
+
         Terms terms = terms(exchange, exchange.body(Set.of("currency", "minimum", "gateway")));
 
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.RUN.of(id)))
@@ -148,7 +149,7 @@ public final class RunRoutes {
 
     private static void addSchedule(Exchange exchange) {
         String id = id(exchange, Schedule.MAX_ID_CHARS);
-        exchange.key().limits().requireNone("schedule payout runs, which pay any balance");
+
         Fields body = exchange.body(Set.of("currency", "minimum", "gateway", "every_s", "first_at"));
         long firstAtMs = body.has("first_at") ? Times.startMs("first_at", body.text("first_at")) : 0;
         if (body.has("first_at") && firstAtMs <= 0) {
@@ -168,9 +169,10 @@ public final class RunRoutes {
     /** Counted from now, a schedule of the lost cluster's would get other times, and its pending payouts wouldn't be found. */
     private static void requireTimesIfRestored(Exchange exchange, Fields body) {
         if (!body.has("first_at") && !RecoveryStage.of(exchange.placement()).hasResumed()) {
-            throw body.invalid(
-                    "first_at",
-                    "is needed until `tpay recover --resume`. If the lost cluster had this schedule, give its first time"
+            throw new Problem(
+                    422,
+                    "first_at_needed",
+                    "first_at is needed until `tpay recover --resume`. If the lost cluster had this schedule, give its first time"
                             + " there, or its pending payouts can be paid again");
         }
     }

@@ -7,6 +7,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.json.Json;
@@ -21,7 +22,7 @@ import pay.tessaly.money.finance.Remittance;
 /** Remittances of held tax. */
 public final class TaxRoutes {
     public static final List<Route> ALL = List.of(
-            new Route("PUT", "/v1/tax-remittances/{id}", Access.FINANCE, TaxRoutes::remit),
+            new Route("PUT", "/v1/tax-remittances/{id}", Access.FINANCE, TaxRoutes::remit).that(Trait.CHECKS_AMOUNT),
             new Route("GET", "/v1/tax-remittances/{id}", Access.READ, TaxRoutes::read),
             Route.listing("/v1/tax-remittances", Ledgers.MAX_LIMIT, TaxRoutes::list));
 

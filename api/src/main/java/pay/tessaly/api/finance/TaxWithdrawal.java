@@ -27,24 +27,20 @@ record TaxWithdrawal(Exchange exchange, String currency, Function<HeldTax.Readin
     }
 
     private void ask(long endMs, Consumer<Answer> then) {
-        readDelivered(delivered -> readCollected(collected -> exchange.reactor()
-                .router()
-                .write(
-                        Ledgers.home(exchange).id(),
-                        Requesters.sign(
-                                exchange,
-                                new LedgerCommand.OfFinance(command.apply(new HeldTax.Reading(collected, delivered)))),
-                        ok -> verdict(ok) != Verdict.OK,
-                        answer -> exchange.run(() -> {
-                            if (verdict(answer) == Verdict.READ_AGAIN
-                                    && exchange.reactor().loop().nowMs() < endMs) {
-                                exchange.reactor()
-                                        .loop()
-                                        .schedule(AGAIN_MS, () -> exchange.run(() -> ask(endMs, then)));
-                            } else {
-                                then.accept(answer);
-                            }
-                        }))));
+        readDelivered(delivered -> readCollected(collected -> exchange.commit(
+                Ledgers.home(exchange).id(),
+                Requesters.sign(
+                        exchange,
+                        new LedgerCommand.OfFinance(command.apply(new HeldTax.Reading(collected, delivered)))),
+                ok -> verdict(ok) != Verdict.OK,
+                answer -> {
+                    if (verdict(answer) == Verdict.READ_AGAIN
+                            && exchange.reactor().loop().nowMs() < endMs) {
+                        exchange.reactor().loop().schedule(AGAIN_MS, () -> exchange.run(() -> ask(endMs, then)));
+                    } else {
+                        then.accept(answer);
+                    }
+                })));
     }
 
     static Verdict verdict(Answer answer) {

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.backoffice.verify.Findings;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
@@ -19,8 +20,9 @@ import pay.tessaly.engine.shard.ShardKinds;
 
 /** Starts a verification of every ledger shard. The same request again tells how far it has got. */
 public final class VerifyRoute {
-    public static final Route ROUTE =
-            new Route("PUT", "/v1/verifications/{id}", Route.Access.FINANCE, VerifyRoute::serve);
+    public static final Route ROUTE = new Route(
+                    "PUT", "/v1/verifications/{id}", Route.Access.FINANCE, VerifyRoute::serve)
+            .that(Trait.MOVES_NO_MONEY, Trait.SERVES_IN_STANDBY);
 
     private VerifyRoute() {}
 

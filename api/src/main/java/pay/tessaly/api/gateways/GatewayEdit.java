@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.BySettings;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -124,7 +125,7 @@ final class GatewayEdit {
     private GatewayEntry blank(GatewayRoster roster) {
         for (String field : List.of("url", "key", "webhook_secret")) {
             if (!body.has(field)) {
-                throw body.invalid(field, "is missing, and no gateway has this name yet");
+                throw new BySettings(body.invalid(field, "is missing, and no gateway has this name yet"));
             }
         }
         if (roster.count() >= GatewayRoster.MAX_GATEWAYS) {

@@ -13,8 +13,6 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
@@ -23,13 +21,7 @@ import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.TermsInForce;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
-import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.LaterGateways;
-import pay.tessaly.engine.recovery.RecoveryStage;
-import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.money.finance.Finance;
-import pay.tessaly.money.finance.FinanceQuery;
-import pay.tessaly.money.finance.Schedule;
 
 /** Adds, changes, retires and lists gateways. */
 public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gateways) {
@@ -46,47 +38,18 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
     private void put(Exchange exchange) {
         GatewayEdit edit = new GatewayEdit(exchange, links);
         exchange.requireLevel(FeatureLevel.V0_5);
-        // A restore that has lost history may have lost gateways too.
-        if (StandbySetting.isOn(exchange.placement())
-                && RecoveryStage.of(exchange.placement()) != RecoveryStage.STANDBY) {
-            throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
-        }
+
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         GatewayEntry before = edit.subjectIn(roster);
         GatewayEntry after = edit.appliedTo(roster);
         new SwapGuard(exchange, links).check(before, after, () -> {
             if (before == null && !LaterGateways.mayBeAdded(exchange.placement())) {
                 askForBackup(exchange);
-            } else if (before != null && after.isRetired() && !before.isRetired()) {
-                requireNoSchedule(
-                        exchange,
-                        before,
-                        () -> OpenWork.find(
-                                exchange,
-                                before.place(),
-                                () -> save(exchange, edit, before, () -> confirmRetirement(exchange, before)),
-                                saga -> {
-                                    throw hasOpenWork(saga);
-                                }));
+            } else if (before != null && Retirement.isDue(exchange.placement(), before, after)) {
+                new Retirement(exchange, before.place()).run(after.state(), () -> save(exchange, edit, before, true));
             } else {
-                save(exchange, edit, before, () -> show(exchange));
+                save(exchange, edit, before, false);
             }
-        });
-    }
-
-    private static void requireNoSchedule(Exchange exchange, GatewayEntry gateway, Runnable then) {
-        Shard home = exchange.placement().shards(ShardKinds.LEDGER).get(Finance.HOME);
-        exchange.read(home, new Query.OfFinance(FinanceQuery.Subject.SCHEDULES.of("")), answer -> {
-            for (Schedule schedule : answer.list(Schedule::read)) {
-                if (schedule.plan().terms().gateway().equals(gateway.number())) {
-                    throw new Problem(
-                            409,
-                            "gateway_in_use",
-                            "the payout schedule " + schedule.id()
-                                    + " names this gateway; stop it, and add one that doesn't");
-                }
-            }
-            then.run();
         });
     }
 
@@ -104,8 +67,11 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
                         }));
     }
 
-    /** @param checked the entry that the accounts were compared with */
-    private void save(Exchange exchange, GatewayEdit edit, @Nullable GatewayEntry checked, Runnable then) {
+    /**
+     * @param checked the entry that the accounts were compared with
+     * @param isIdle whether a {@link Retirement} has just found no work at it
+     */
+    private void save(Exchange exchange, GatewayEdit edit, @Nullable GatewayEntry checked, boolean isIdle) {
         Function<Placement, Map<String, String>> changes = placement -> {
             GatewayRoster roster = GatewayRoster.of(placement);
             GatewayEntry now = edit.subjectIn(roster);
@@ -116,45 +82,23 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
             Map<String, String> settings = new TreeMap<>(next.asSetting());
             if (now == null) {
                 settings.putAll(LaterGateways.FROM_NOW_ON);
+            } else {
+                settings.putAll(Retirement.ending(placement, now, next, isIdle));
             }
             return settings;
         };
-        new DirectoryWrites(exchange).revise(GatewayEntry.PREFIX, changes, () -> {
-            GatewayEntry saved = find(exchange);
-            LOG.info(
-                    "the key {} set the gateway {}, which is {} at {}",
-                    exchange.keyName(),
-                    saved.name(),
-                    Json.name(saved.state()),
-                    links.urlOf(saved));
-            exchange.onceSpread(then);
-        });
-    }
-
-    /** A leader may have taken work between the first look and hearing of the change. */
-    private void confirmRetirement(Exchange exchange, GatewayEntry before) {
-        OpenWork.find(
-                exchange,
-                before.place(),
-                () -> show(exchange),
-                saga -> new DirectoryWrites(exchange)
-                        .revise(
-                                GatewayEntry.PREFIX + before.place(),
-                                placement -> GatewayRoster.of(placement)
-                                        .all()
-                                        .get(before.place())
-                                        .in(before.state())
-                                        .asSetting(),
-                                () -> {
-                                    throw hasOpenWork(saga);
-                                }));
-    }
-
-    private static Problem hasOpenWork(String saga) {
-        return new Problem(
-                409,
-                "gateway_in_use",
-                "the payment " + saga + " is still open at this gateway; let it drain, and then retire it");
+        (isIdle ? DirectoryWrites.unaudited(exchange) : new DirectoryWrites(exchange))
+                .step(GatewayEntry.PREFIX)
+                .revise(Retirement.WITH_GATEWAYS, changes, () -> {
+                    GatewayEntry saved = find(exchange);
+                    LOG.info(
+                            "the key {} set the gateway {}, which is {} at {}",
+                            exchange.keyName(),
+                            saved.name(),
+                            Json.name(saved.state()),
+                            links.urlOf(saved));
+                    exchange.onceSpread(() -> show(exchange));
+                });
     }
 
     private static GatewayEntry find(Exchange exchange) {

@@ -71,7 +71,7 @@ public final class OpenApi {
         Response response = MADE.computeIfAbsent(
                 all.stream().map(OpenApi::nameOf).toList(),
                 _ -> new Response(200, Headers.JSON, document(all).toString().getBytes(UTF_8)));
-        return new Route(self.method(), self.path(), self.access(), exchange -> exchange.respond(response));
+        return self.handledBy(exchange -> exchange.respond(response));
     }
 
     /**
@@ -93,7 +93,7 @@ public final class OpenApi {
                 .map(JsonNode::asString)
                 .collect(Collectors.toSet());
         boolean takesBody = call.has("body");
-        return new Route(route.method(), route.path(), route.access(), exchange -> {
+        return route.handledBy(exchange -> {
             exchange.target().requireOnly(parameters);
             if (!takesBody && exchange.request().body().length > 0) {
                 exchange.body(Set.of());

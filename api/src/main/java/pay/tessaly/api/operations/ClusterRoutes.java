@@ -10,6 +10,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.directory.ClusterStatus;
 import pay.tessaly.cluster.directory.Founding;
@@ -46,18 +47,20 @@ public final class ClusterRoutes {
     public List<Route> routes() {
         List<Route> routes = new ArrayList<>(new ArchiveRoutes(node.archive()).routes());
         routes.addAll(List.of(
-                new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init),
-                new Route("GET", "/v1/cluster", Route.Access.READ, this::status),
+                new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init)
+                        .that(Trait.SERVES_IN_STANDBY, Trait.NEEDS_NO_DIRECTORY),
+                new Route("GET", "/v1/cluster", Route.Access.READ, this::status).that(Trait.NEEDS_NO_DIRECTORY),
                 LeaderZoneRoutes.SET,
                 LeaderZoneRoutes.CLEAR,
                 new TimeRoute(node.clock()).route(),
                 ShardCountRoutes.SET,
                 ShardCountRoutes.CLEAR,
                 new Route(
-                        "POST",
-                        "/v1/cluster/nodes/{name}/start-without",
-                        Route.Access.ADMIN,
-                        exchange -> inspector.startWithout(exchange, member(exchange))),
+                                "POST",
+                                "/v1/cluster/nodes/{name}/start-without",
+                                Route.Access.ADMIN,
+                                exchange -> inspector.startWithout(exchange, member(exchange)))
+                        .that(Trait.SERVES_IN_STANDBY, Trait.NEEDS_NO_DIRECTORY),
                 new Route(
                         "PUT",
                         "/v1/cluster/nodes/{name}/drain",

@@ -3,6 +3,7 @@ package pay.tessaly.api.operations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.BySettings;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -48,12 +49,12 @@ final class LeaderZoneRoutes {
                 .toList();
         if (!zones.containsAll(wanted)) {
             // It has a code of its own, since the same request succeeds once such a node has joined.
-            throw new Problem(
+            throw new BySettings(new Problem(
                     422,
                     "unknown_zone",
                     zones.isEmpty()
                             ? what + " must be a node's zone, and no node was started with --zone"
-                            : what + " must be one of " + String.join(", ", zones));
+                            : what + " must be one of " + String.join(", ", zones)));
         }
     }
 

@@ -5,6 +5,8 @@ import java.util.function.Consumer;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.Exposition;
@@ -28,16 +30,19 @@ public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
                         exchange -> exchange.json(200, json -> json.writeStringProperty("status", "running"))),
                 new Route("GET", "/readyz", Route.Access.OPEN, this::ready),
                 new Route(
-                        "GET",
-                        "/v1/node",
-                        Route.Access.READ,
-                        exchange -> measure(exchange, readings -> describe(exchange, readings))),
+                                "GET",
+                                "/v1/node",
+                                Route.Access.READ,
+                                exchange -> measure(exchange, readings -> describe(exchange, readings)))
+                        .that(Trait.NEEDS_NO_DIRECTORY),
                 new Route(
-                        "GET",
-                        "/metrics",
-                        Route.Access.READ,
-                        exchange -> measure(
-                                exchange, readings -> exchange.respond(Exposition.of(storage.addTo(readings))))));
+                                "GET",
+                                "/metrics",
+                                Route.Access.READ,
+                                exchange -> measure(
+                                        exchange, readings -> exchange.respond(Exposition.of(storage.addTo(readings)))))
+                        .alsoFor(Scope.METRICS)
+                        .that(Trait.NEEDS_NO_DIRECTORY));
     }
 
     private void ready(Exchange exchange) {

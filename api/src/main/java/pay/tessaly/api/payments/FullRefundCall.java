@@ -9,7 +9,9 @@ import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.NoteViews;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.RulesForNew;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
@@ -43,8 +45,11 @@ public final class FullRefundCall {
 
     public static List<Route> routes(ResentPayments resent) {
         return List.of(
-                new Route("PUT", PATH, Route.Access.CHECKOUT, exchange -> new FullRefundCall(exchange).write(resent)),
-                new Route("GET", PATH, Route.Access.READ, exchange -> new FullRefundCall(exchange).read()));
+                new Route("PUT", PATH, Route.Access.CHECKOUT, exchange -> new FullRefundCall(exchange).write(resent))
+                        .alsoFor(Scope.SUPPORT)
+                        .that(Trait.CHECKS_AMOUNT),
+                new Route("GET", PATH, Route.Access.READ, exchange -> new FullRefundCall(exchange).read())
+                        .alsoFor(Scope.CHECKOUT, Scope.SUPPORT));
     }
 
     private Shard shard() {
@@ -66,9 +71,9 @@ public final class FullRefundCall {
                         },
                         saved -> Notes.isSaved(
                                 note, FullRefund.Shown.read(saved).refund().note()),
-                        rulesIfUntraced -> RefundLimit.check(
+                        rulesIfUntraced -> CheckoutLimit.check(
                                 exchange,
-                                found -> RefundLimit.mostOf(found, seller),
+                                found -> CheckoutLimit.mostOf(found, seller),
                                 () -> resent.ifNeeded(exchange, rulesIfUntraced)
                                         .write(
                                                 exchange,

@@ -3,6 +3,7 @@ package pay.tessaly.api.payments;
 import java.util.List;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Scope;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -11,8 +12,9 @@ import pay.tessaly.engine.shard.ShardKinds;
 
 /** Tells a client which checkouts' shards this node leads, so that it can spare their calls the forwarding. It is only a hint. */
 public final class LedCheckoutsRoute {
-    public static final Route ROUTE =
-            new Route("GET", "/v1/node/checkouts", Route.Access.READ, LedCheckoutsRoute::answer);
+    public static final Route ROUTE = new Route(
+                    "GET", "/v1/node/checkouts", Route.Access.READ, LedCheckoutsRoute::answer)
+            .alsoFor(Scope.CHECKOUT, Scope.SUPPORT);
 
     private LedCheckoutsRoute() {}
 

@@ -2,13 +2,18 @@ package pay.tessaly.api.payments;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
+import pay.tessaly.api.Valid;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LegTerms;
+import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.journal.Split;
 
 /** Captures and cancels one leg of a manual checkout. */
@@ -17,8 +22,10 @@ public final class LegRoutes {
     private static final Set<String> TERMS = Set.of("id", "amount", "fee", "tax");
 
     public static final List<Route> ALL = List.of(
-            new Route("POST", LEG + "/capture", Access.CHECKOUT, LegRoutes::capture),
-            new Route("POST", LEG + "/cancel", Access.CHECKOUT, LegRoutes::cancel));
+            new Route("POST", LEG + "/capture", Access.CHECKOUT, LegRoutes::capture).that(Trait.CHECKS_AMOUNT),
+            new Route("POST", LEG + "/cancel", Access.CHECKOUT, LegRoutes::cancel)
+                    .alsoFor(Scope.SUPPORT)
+                    .that(Trait.CHECKS_AMOUNT));
 
     private LegRoutes() {}
 
@@ -29,7 +36,22 @@ public final class LegRoutes {
             return;
         }
         LegTerms terms = exchange.request().body().length == 0 ? LegTerms.WHOLE : terms(exchange.body(TERMS));
-        call.write(new CheckoutCommand.CaptureLeg(exchange.target().segment(3), seller, terms));
+        var capture = new CheckoutCommand.CaptureLeg(exchange.target().segment(3), seller, terms);
+        call.checkIfNew(
+                () -> Valid.requireNoCardNumber("id", terms.id()),
+                saved -> hasCapture(saved, terms.id()),
+                () -> CheckoutLimit.check(
+                        exchange,
+                        checkout -> terms.amount() == LegTerms.UNSET
+                                ? CheckoutLimit.legOf(checkout, seller)
+                                : terms.amount(),
+                        () -> call.write(capture)));
+    }
+
+    private static boolean hasCapture(Checkout checkout, String id) {
+        PerLeg legs = checkout.perLeg();
+        return legs != null
+                && IntStream.range(0, checkout.order().legCount()).anyMatch(leg -> id.equals(legs.captureId(leg)));
     }
 
     private static LegTerms terms(Fields body) {
@@ -42,8 +64,11 @@ public final class LegRoutes {
 
     private static void cancel(Exchange exchange) {
         String seller = exchange.id(5, "seller");
-        about(exchange, seller)
-                .write(new CheckoutCommand.CancelLeg(exchange.target().segment(3), seller));
+        SagaCall<Checkout> call = about(exchange, seller);
+        CheckoutLimit.check(
+                exchange,
+                checkout -> CheckoutLimit.legOf(checkout, seller),
+                () -> call.write(new CheckoutCommand.CancelLeg(exchange.target().segment(3), seller)));
     }
 
     /** A call on the checkout whose wait and status code go by this seller's leg. */

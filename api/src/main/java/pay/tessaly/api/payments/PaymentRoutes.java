@@ -9,6 +9,8 @@ import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.ThreeDSecureJson;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
@@ -49,29 +51,42 @@ public final class PaymentRoutes {
 
     public static List<Route> all(ResentPayments resent) {
         return List.of(
-                new Route("PUT", CHECKOUT, Access.CHECKOUT, exchange -> submit(exchange, resent)),
-                new Route("GET", CHECKOUT, Access.READ, PaymentRoutes::readCheckout),
+                new Route("PUT", CHECKOUT, Access.CHECKOUT, exchange -> submit(exchange, resent))
+                        .that(Trait.CHECKS_AMOUNT),
+                new Route("GET", CHECKOUT, Access.READ, PaymentRoutes::readCheckout)
+                        .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
                 new Route(
-                        "POST",
-                        CHECKOUT + "/cancel",
-                        Access.CHECKOUT,
-                        exchange -> signal(exchange, CheckoutCommand.Action.CANCEL)),
+                                "POST",
+                                CHECKOUT + "/cancel",
+                                Access.CHECKOUT,
+                                exchange -> signal(exchange, CheckoutCommand.Action.CANCEL))
+                        .alsoFor(Scope.SUPPORT)
+                        .that(Trait.CHECKS_AMOUNT),
                 new Route(
-                        "POST",
-                        CHECKOUT + "/capture",
-                        Access.CHECKOUT,
-                        exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE)),
+                                "POST",
+                                CHECKOUT + "/capture",
+                                Access.CHECKOUT,
+                                exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE))
+                        .that(Trait.CHECKS_AMOUNT),
                 new Route(
-                        "POST",
-                        CHECKOUT + "/resume",
-                        Access.CHECKOUT,
-                        exchange -> checkout(exchange)
-                                .write(new CheckoutCommand.Resume(
-                                        exchange.target().segment(3)))),
-                new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent)),
+                                "POST",
+                                CHECKOUT + "/resume",
+                                Access.CHECKOUT,
+                                exchange -> checkout(exchange)
+                                        .write(new CheckoutCommand.Resume(
+                                                exchange.target().segment(3))))
+                        .that(Trait.MOVES_NO_MONEY),
+                new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent))
+                        .alsoFor(Scope.SUPPORT)
+                        .that(Trait.CHECKS_AMOUNT),
                 new Route(
-                        "GET", REFUND, Access.READ, exchange -> refund(exchange).read()),
-                new Route("PUT", PAYOUT, Access.FINANCE, exchange -> payOut(exchange, resent)),
+                                "GET",
+                                REFUND,
+                                Access.READ,
+                                exchange -> refund(exchange).read())
+                        .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
+                new Route("PUT", PAYOUT, Access.FINANCE, exchange -> payOut(exchange, resent))
+                        .that(Trait.CHECKS_AMOUNT),
                 new Route(
                         "GET", PAYOUT, Access.READ, exchange -> payout(exchange).read()));
     }
@@ -139,7 +154,10 @@ public final class PaymentRoutes {
         if (action == CheckoutCommand.Action.CAPTURE && !call.admit()) {
             return;
         }
-        call.write(new CheckoutCommand.Signal(exchange.target().segment(3), action));
+        CheckoutLimit.check(
+                exchange,
+                checkout -> checkout.order().grossTotal(),
+                () -> call.write(new CheckoutCommand.Signal(exchange.target().segment(3), action)));
     }
 
     private static void askRefund(Exchange exchange, ResentPayments resent) {
@@ -160,7 +178,7 @@ public final class PaymentRoutes {
                     Notes.requireNoCardNumber(asked.note());
                 },
                 saved -> Notes.isSaved(asked.note(), saved.note()),
-                () -> RefundLimit.check(exchange, _ -> asked.amount(), () -> call.write(asked, resent)));
+                () -> CheckoutLimit.check(exchange, _ -> asked.amount(), () -> call.write(asked, resent)));
     }
 
     private static Allocation allocation(Fields body) {

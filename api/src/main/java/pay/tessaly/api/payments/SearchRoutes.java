@@ -10,6 +10,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.LateFailures;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.backoffice.search.Term;
@@ -30,9 +31,10 @@ import pay.tessaly.money.statement.LedgerQuery;
 /** The calls that an index answers. */
 public final class SearchRoutes {
     public static final List<Route> ALL = List.of(
-            Route.searching("/v1/search/checkouts", SearchRoutes::checkouts),
+            Route.searching("/v1/search/checkouts", SearchRoutes::checkouts).alsoFor(Scope.SUPPORT),
             new Route("GET", "/v1/search/payouts", Route.Access.READ, SearchRoutes::payouts),
-            Route.listing("/v1/checkouts/{id}/refunds", OrderSearch.MAX_LIMIT, SearchRoutes::refunds));
+            Route.listing("/v1/checkouts/{id}/refunds", OrderSearch.MAX_LIMIT, SearchRoutes::refunds)
+                    .alsoFor(Scope.CHECKOUT, Scope.SUPPORT));
 
     /** An id is unique at its gateway, so this is more than there can be. */
     private static final int MAX_PAYOUTS_A_SHARD = 100;

@@ -9,6 +9,7 @@ import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
@@ -31,7 +32,7 @@ public final class AllocationRoutes {
     private static final String PATH = "/v1/late-facts/{id}/allocation";
 
     public static final List<Route> ALL = List.of(
-            new Route("PUT", PATH, Route.Access.FINANCE, AllocationRoutes::allocate),
+            new Route("PUT", PATH, Route.Access.FINANCE, AllocationRoutes::allocate).that(Trait.CHECKS_AMOUNT),
             new Route("GET", PATH, Route.Access.READ, AllocationRoutes::read));
 
     private AllocationRoutes() {}

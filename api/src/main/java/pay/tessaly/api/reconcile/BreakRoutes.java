@@ -7,9 +7,9 @@ import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.Route.Trait;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -25,10 +25,11 @@ public final class BreakRoutes {
             Route.listing(BREAKS, Listing.MAX_LIMIT, BreakRoutes::list),
             new Route("GET", BREAKS + "/{id}", Route.Access.READ, exchange -> show(exchange, inPath(exchange), 0)),
             new Route(
-                    "POST",
-                    BREAKS + "/{id}/resolve",
-                    Route.Access.FINANCE,
-                    exchange -> new BreakResolution(exchange, inPath(exchange)).run()));
+                            "POST",
+                            BREAKS + "/{id}/resolve",
+                            Route.Access.FINANCE,
+                            exchange -> new BreakResolution(exchange, inPath(exchange)).run())
+                    .that(Trait.CHECKS_AMOUNT));
 
     private static final long POSTING_POLL_MS = 50;
 
@@ -85,12 +86,6 @@ public final class BreakRoutes {
                         new ReconcileQuery.FindBreak(id.number()),
                         0,
                         answer -> exchange.run(() -> {
-                            if (!exchange.isRead() && !(answer instanceof Answer.Ok)) {
-                                throw new Problem(
-                                        504,
-                                        "outcome_unknown",
-                                        "the resolution is saved but can't be read back; send it again");
-                            }
                             Decoder body = Exchange.open(answer);
                             boolean posting = body.flag();
                             Break found = id.require(Break.read(body));

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.audit;
 
+import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.directory.DirectoryCommand;
@@ -11,12 +12,12 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.part.Duty;
 import pay.tessaly.money.part.AuditLog;
-import pay.tessaly.money.saga.Act;
+import pay.tessaly.money.part.AuditLog.Dated;
 
 /** Reads a shard's audit log. On the home ledger shard it also files the {@link SettingActs}, and then removes them. */
 public final class AuditDuty implements Duty {
     private static final long EVERY_MS = 2000;
-    private static final int ACTS_AT_A_TIME = 50;
+    private static final int REMOVALS_AT_A_TIME = 50;
 
     private final Reactor reactor;
     private final int shard;
@@ -33,7 +34,7 @@ public final class AuditDuty implements Duty {
 
     @Override
     public Decision admit(Decoder command) {
-        Act.read(command.skipText());
+        AuditLog.actsIn(command);
         return Decision.COMMIT;
     }
 
@@ -48,21 +49,26 @@ public final class AuditDuty implements Duty {
             return;
         }
         nextMs = reactor.loop().nowMs() + EVERY_MS;
-        Placement placement = reactor.view().placement();
+        Placement placement = reactor.view().newest();
         if (SettingActs.homeShard(placement) == shard) {
-            SettingActs.waitingIn(placement).entrySet().stream()
-                    .limit(ACTS_AT_A_TIME)
-                    .forEach(each -> carry(each.getKey(), each.getValue()));
+            List<Dated> waiting = SettingActs.waitingIn(placement);
+            waiting.stream()
+                    .map(Dated::id)
+                    .filter(log::hasFiled)
+                    .limit(REMOVALS_AT_A_TIME)
+                    .forEach(this::remove);
+            SettingActs.filing(
+                            waiting.stream()
+                                    .filter(each -> !log.hasFiled(each.id()))
+                                    .toList(),
+                            placement)
+                    .forEach(leader::propose);
         }
     }
 
-    private void carry(String setting, Act act) {
-        if (log.hasFiled(setting)) {
-            var removal = new DirectoryCommand.Configure(reactor.loop().random().nextLong(), setting, "");
-            leader.gate().whenArchived(() -> reactor.router().write(Shard.DIRECTORY_ID, removal, _ -> {}));
-        } else {
-            leader.propose(AuditLog.file(setting, act));
-        }
+    private void remove(String setting) {
+        var removal = new DirectoryCommand.Configure(reactor.loop().random().nextLong(), setting, "");
+        leader.gate().whenArchived(() -> reactor.router().write(Shard.DIRECTORY_ID, removal, _ -> {}));
     }
 
     @Override

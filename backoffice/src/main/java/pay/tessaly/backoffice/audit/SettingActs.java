@@ -1,12 +1,17 @@
 package pay.tessaly.backoffice.audit;
 
 import java.util.Base64;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.List;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.part.AuditLog;
+import pay.tessaly.money.part.AuditLog.Dated;
 import pay.tessaly.money.saga.Act;
 
 /**
@@ -15,6 +20,7 @@ import pay.tessaly.money.saga.Act;
  */
 public final class SettingActs {
     private static final String PREFIX = "act/";
+    private static final int MAX_FILED = 200;
 
     private SettingActs() {}
 
@@ -22,18 +28,41 @@ public final class SettingActs {
         return PREFIX + Long.toHexString(change);
     }
 
-    public static String valueOf(Act act) {
-        return Base64.getEncoder().encodeToString(act.toBytes());
+    /** It is later than all that wait, even if they were dated by clocks that are ahead. */
+    public static Dated dated(String name, Act act, Placement placement, long wallMs) {
+        if (!placement.featureLevel().atLeast(FeatureLevel.V0_6)) {
+            return new Dated(name, act, Dated.UNKNOWN);
+        }
+        return new Dated(
+                name,
+                act,
+                waitingIn(placement).stream().mapToLong(each -> each.atMs() + 1).reduce(wallMs, Math::max));
     }
 
-    /** By their settings' names. */
-    static Map<String, Act> waitingIn(Placement placement) {
-        Map<String, Act> acts = new TreeMap<>();
-        placement
-                .settingsUnder(PREFIX)
-                .forEach((name, value) ->
-                        acts.put(name, Act.read(new Decoder(Base64.getDecoder().decode(value)))));
-        return acts;
+    public static String valueOf(Dated dated) {
+        Encoder value = new Encoder();
+        dated.act().write(value);
+        return Base64.getEncoder()
+                .encodeToString((dated.atMs() == Dated.UNKNOWN ? value : value.number(dated.atMs())).toBytes());
+    }
+
+    /** Oldest first. Their ids are their settings' names. */
+    public static List<Dated> waitingIn(Placement placement) {
+        return placement.settingsUnder(PREFIX).entrySet().stream()
+                .map(each -> Dated.read(
+                        each.getKey(), new Decoder(Base64.getDecoder().decode(each.getValue()))))
+                .sorted(Comparator.comparingLong(Dated::atMs))
+                .toList();
+    }
+
+    /** The commands that file the first {@value #MAX_FILED} of these. */
+    public static List<Encodable> filing(List<Dated> acts, Placement placement) {
+        List<Dated> first = acts.stream().limit(MAX_FILED).toList();
+        return placement.featureLevel().atLeast(FeatureLevel.V0_6) && !first.isEmpty()
+                ? List.of(AuditLog.fileAll(first))
+                : first.stream()
+                        .map(each -> AuditLog.file(each.id(), each.act()))
+                        .toList();
     }
 
     public static int homeShard(Placement placement) {

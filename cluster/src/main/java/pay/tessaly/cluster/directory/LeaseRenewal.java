@@ -48,7 +48,8 @@ final class LeaseRenewal {
     void onNewPlacement() {
         if (ownVersion() >= directoryVersion) {
             directoryVersion = Long.MAX_VALUE;
-            lease.renew(directoryAskedMs, loop.nowMs());
+            Placement newest = lease.newest();
+            lease.confirm(directoryAskedMs, loop.nowMs(), newest == null ? 0 : Heartbeats.periodMs(newest));
         }
     }
 

@@ -17,6 +17,8 @@ public final class SettingsLease {
     private volatile @Nullable Placement newest;
     private volatile long validUntilMs = Long.MIN_VALUE;
     private volatile long inTouchUntilMs = Long.MIN_VALUE;
+    private volatile long confirmedMs = Long.MIN_VALUE;
+    private volatile long confirmationMs = DURATION_MS;
     private volatile long isolatedSinceMs = Long.MAX_VALUE;
 
     /** It may not be saved yet, so that a full disk can't keep a key alive. Null before the node has joined. */
@@ -32,6 +34,23 @@ public final class SettingsLease {
     public void renew(long askedMs, long nowMs) {
         validUntilMs = Math.max(validUntilMs, askedMs + DURATION_MS);
         inTouchUntilMs = nowMs + DURATION_MS;
+    }
+
+    /** Like {@link #renew}, on the word of the directory itself. */
+    public void confirm(long askedMs, long nowMs, long heartbeatPeriodMs) {
+        confirmationMs = heartbeatPeriodMs + DURATION_MS;
+        confirmedMs = askedMs;
+        renew(askedMs, nowMs);
+    }
+
+    /** Whether {@link #newest} has all that the directory had committed by then. */
+    public boolean isConfirmedAfter(long timeMs) {
+        return confirmedMs > timeMs;
+    }
+
+    /** A directory that can be reached confirms the settings within this time. */
+    public long confirmationMs() {
+        return confirmationMs;
     }
 
     /** Ask this before {@link #newest}, or the settings might be older than the lease. */

@@ -69,6 +69,16 @@ public final class AuditLog implements Part {
         }
     }
 
+    /** An act that was done elsewhere, and is filed here later. */
+    public record Dated(String id, Act act, long atMs) {
+        /** Release 0.5 noted no time. */
+        public static final long UNKNOWN = 0;
+
+        public static Dated read(String id, Decoder in) {
+            return new Dated(id, Act.read(in), in.remaining() == 0 ? UNKNOWN : in.number());
+        }
+    }
+
     private final ShardHistory history;
     private final TimeSeries acts;
 
@@ -86,6 +96,23 @@ public final class AuditLog implements Part {
         return PartTag.AUDIT.address(out -> act.write(out.text(id)));
     }
 
+    /** Files them in this order, each at its own time. Since V0_6. */
+    public static Encodable fileAll(List<Dated> all) {
+        return PartTag.AUDIT.address(out -> all.forEach(each -> {
+            each.act.write(out.text(each.id));
+            out.number(each.atMs);
+        }));
+    }
+
+    /** Those of either command. */
+    public static List<Dated> actsIn(Decoder command) {
+        List<Dated> all = new ArrayList<>();
+        do {
+            all.add(Dated.read(command.text(), command));
+        } while (command.remaining() > 0);
+        return all;
+    }
+
     public boolean hasFiled(String id) {
         return history.find(keyOfFiled(id)) != null;
     }
@@ -96,10 +123,11 @@ public final class AuditLog implements Part {
 
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
-        String id = command.text();
-        if (!hasFiled(id)) {
-            history.append(Stored.FILED, keyOfFiled(id), out -> out.number(acts.size()));
-            add(Act.read(command), nowMs);
+        for (Dated each : actsIn(command)) {
+            if (!hasFiled(each.id)) {
+                history.append(Stored.FILED, keyOfFiled(each.id), out -> out.number(acts.size()));
+                add(each.act, each.atMs == Dated.UNKNOWN ? nowMs : Math.min(each.atMs, nowMs));
+            }
         }
         return Verdict.OK;
     }

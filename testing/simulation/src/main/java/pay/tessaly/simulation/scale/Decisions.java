@@ -23,7 +23,7 @@ import pay.tessaly.simulation.world.World;
  * key works nowhere, and every node that is connected hears of it. Another key works throughout, even with no directory.
  */
 public final class Decisions implements Scenario {
-    private static final String PROBE = "/v1/intake";
+    private static final String PROBE = "/v1/node/checkouts";
 
     private enum Absence {
         KILLED,

@@ -78,7 +78,7 @@ public final class DividedDecisions implements Scenario {
     }
 
     private boolean accepts(Machine machine) {
-        return await(then -> world.client().callWithKey(leaked, machine, "GET", "/v1/intake", "", then))
+        return await(then -> world.client().callWithKey(leaked, machine, "GET", "/v1/node/checkouts", "", then))
                 .isSuccess();
     }
 

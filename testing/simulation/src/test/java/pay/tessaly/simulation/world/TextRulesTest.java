@@ -43,6 +43,7 @@ class TextRulesTest {
         refuses("PUT", "/v1/checkouts/d", order("4111-1111-1111-1111", ""), "shopper looks like a card number");
         refuses("PUT", "/v1/checkouts/c/refunds/" + CARD, "{'seller':'s','amount':1}", "card number");
         refuses("PUT", "/v1/checkouts/c/full-refunds/" + CARD, "{}", "card number");
+        refuses("POST", "/v1/checkouts/c/legs/s/capture", "{'id':'" + CARD + "'}", "card number");
         refuses("PUT", "/v1/sellers/s/payouts/" + CARD, "{'currency':'USD','amount':1}", "card number");
         takes(
                 "PUT",

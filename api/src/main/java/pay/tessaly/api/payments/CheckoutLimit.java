@@ -9,9 +9,9 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.journal.Party;
 
-/** Holds a refund against its key's {@code max_amount}. Only its checkout has the currency, so a key with a limit costs a read. */
-final class RefundLimit {
-    private RefundLimit() {}
+/** Holds a call about a checkout against its key's {@code max_amount}. Only the checkout has the currency, so a key with a limit costs a read. */
+final class CheckoutLimit {
+    private CheckoutLimit() {}
 
     static void check(Exchange exchange, ToLongFunction<Checkout> amount, Runnable then) {
         KeyLimits limits = exchange.key().limits();
@@ -35,8 +35,17 @@ final class RefundLimit {
      */
     static long mostOf(Checkout checkout, String seller) {
         return IntStream.range(0, checkout.order().legCount())
+                .filter(leg -> checkout.isSold(leg) || !checkout.hasEnded(leg))
                 .mapToObj(checkout::sold)
                 .filter(leg -> seller.isEmpty() || Party.isCalled(leg.seller(), seller))
+                .mapToLong(leg -> leg.split().amount())
+                .sum();
+    }
+
+    /** 0 if the seller has no leg, which the shard refuses. */
+    static long legOf(Checkout checkout, String seller) {
+        return checkout.order().legs().stream()
+                .filter(leg -> Party.isCalled(leg.seller(), seller))
                 .mapToLong(leg -> leg.split().amount())
                 .sum();
     }

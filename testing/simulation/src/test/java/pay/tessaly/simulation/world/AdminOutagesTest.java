@@ -1,0 +1,89 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.backoffice.audit.SettingActs;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+
+/** Five nodes with three replicas, so that two of them can take the directory or the first ledger shard along. */
+class AdminOutagesTest {
+    private final ApiWorld api = new ApiWorld(5, FeatureLevel.LATEST);
+    private final Placement placement = api.world.placement().orElseThrow();
+    private final Shard directory = placement.shard(Shard.DIRECTORY_ID);
+    private final Shard home = placement.shard(SettingActs.homeShard(placement));
+
+    private Machine[] mostOf(Shard shard, Shard spared) {
+        return shard.assignments().stream()
+                .map(Shard.ReplicaAssignment::node)
+                .sorted(Comparator.comparing(node -> spared.replicaIdOf(node) != Shard.NO_REPLICA_ID))
+                .limit(2)
+                .map(api.world::machine)
+                .toArray(Machine[]::new);
+    }
+
+    private Machine noneOf(Machine... some) {
+        return api.world.machines().stream()
+                .filter(each -> !List.of(some).contains(each))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void actsOfALedgersOutageKeepTheirOrderAndTime() {
+        Machine[] down = mostOf(home, directory);
+        Machine up = noneOf(down);
+        List.of(down).forEach(Machine::kill);
+        api.time.passMs(5000);
+        List<String> done = new ArrayList<>();
+        for (int round = 0; round < 5; round++) {
+            api.takes(up, "POST /v1/intake/payouts/pause");
+            api.takes(up, "POST /v1/intake/payouts/resume");
+            done.addAll(List.of("intake.paused", "intake.resumed"));
+        }
+        api.takes(up, "POST /v1/cluster/nodes/" + down[0].name() + "/start-without");
+        String end =
+                api.takes(up, "POST /v1/keys {'name':'last','scope':'metrics'}").text("created_at");
+        done.addAll(List.of("node.left_out", "key.created"));
+        api.time.passMs(15_000);
+        List.of(down).forEach(Machine::start);
+        api.time.passMs(20_000);
+
+        assertThat(api.takes(up, "GET /v1/audit?to=" + Instant.parse(end).plusSeconds(1))
+                        .body()
+                        .findValuesAsString("type"))
+                .isEqualTo(done);
+    }
+
+    private int statusOnTheLargerSide(String scope, String call) {
+        String key =
+                api.takes("POST /v1/keys {'name':'k','scope':'" + scope + "'}").text("key");
+        api.time.passMs(2000);
+        Machine[] smaller = mostOf(directory, home);
+        var _ = api.cutOff(smaller);
+        api.time.passMs(5000);
+        assertThat(api.call(smaller[0], "DELETE /v1/keys/k").text("detail")).contains("the change is saved");
+        return api.call(key, noneOf(smaller), call).status();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"admin", "finance", "support", "read-only"})
+    void aKeyThatTheSmallerSideRevokesStopsOnTheLarger(String scope) {
+        assertThat(statusOnTheLargerSide(scope, "GET /v1/search/checkouts")).isEqualTo(503);
+    }
+
+    @Test
+    @ExpectedToFail(value = "revoked-key-works-on-the-larger-side", withExceptions = AssertionError.class)
+    void soDoesOneForCheckouts() {
+        assertThat(statusOnTheLargerSide("checkout", "GET /v1/node/checkouts")).isEqualTo(503);
+    }
+}
