@@ -33,6 +33,7 @@ import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
@@ -243,7 +244,8 @@ final class LostPayments {
     private void bookLateFact(Break found, Movement row, OperationRef parent, Runnable done) {
         Shard shard = shardOf(parent);
 
-        var query = new Instruction.OfRecovery(new RecoveryQuery.FindLateFact(row.id(), parent.owner()));
+        var query = new Instruction.OfRecovery(new RecoveryQuery.FindLateFact(
+                OperationName.of(parent, row.id()).storedAt(exchange.placement().featureLevel())));
         exchange.write(
                 shard,
                 PartTag.RECONCILIATION.address(new ReconcileCommand.TakeBack(row, parent)),

@@ -5,6 +5,7 @@ import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Step;
 
@@ -26,10 +27,11 @@ enum FailureRow {
         if (failure.type() != Movement.Type.failureOf(ref.kind())) {
             return BREAK;
         }
-        if (!books.declines().contains(ref.owner(), failure.id(), failure.currency(), failure.amount())) {
+        OperationName name = OperationName.of(ref, failure.id());
+        if (!books.declines().contains(name, failure.currency(), failure.amount())) {
             return NEWS;
         }
-        Movement booked = LateFact.findMovement(history, failure.id(), ref.owner(), books.level());
+        Movement booked = LateFact.findMovement(history, name, books.shard());
         if (booked != null) {
             return booked.fingerprint() == failure.fingerprint() ? DONE : BREAK;
         }

@@ -50,7 +50,7 @@ final class FailureTotals {
         for (LateFact fact : facts) {
             Booked booked = fact.booked();
             if (booked.movement().type().isFailure()
-                    && state.breaks().openedAheadOf(booked.movement(), booked.owner()) == 0) {
+                    && state.breaks().openedAheadOf(booked.movement(), booked.owner(), booked.gateway()) == 0) {
                 of(booked.place(founded))
                         .add(booked.movement().currency(), booked.movement().net());
             }
@@ -86,16 +86,15 @@ final class FailureTotals {
     }
 
     private Optional<Sums> sumsOf(Break found) {
-        return MatchKeys.gatewayOf(found.difference(), founded).stream()
-                .mapToObj(this::of)
-                .findFirst();
+        return found.difference().place(founded).stream().mapToObj(this::of).findFirst();
     }
 
     private void count(Break found, Sums sums) {
         Difference difference = found.difference();
         sums.add(difference.either().currency(), difference.either().net());
         Movement booked = difference.inLedger();
-        if (booked != null && state.breaks().openedAheadOf(booked, difference.owner()) != found.number()) {
+        if (booked != null
+                && state.breaks().openedAheadOf(booked, difference.owner(), difference.gateway()) != found.number()) {
             sums.add(booked.currency(), -booked.net());
         }
     }

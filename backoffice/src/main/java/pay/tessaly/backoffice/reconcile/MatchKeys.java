@@ -1,12 +1,11 @@
 package pay.tessaly.backoffice.reconcile;
 
-import java.util.OptionalInt;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Books;
-import pay.tessaly.money.reconcile.Difference;
+import pay.tessaly.money.reconcile.GatewayLabel;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -19,8 +18,6 @@ import pay.tessaly.money.saga.OperationRef;
  * @param founded how many gateways an owner's hash chooses among
  */
 record MatchKeys(References references, int founded, Books books) {
-    /** A fee's or bank transfer's reference, which is otherwise empty, starts with this if its gateway isn't the first. */
-    private static final String GATEWAY = "gateway ";
 
     private static final int MAX_GATEWAYS = 10_000;
 
@@ -41,7 +38,9 @@ record MatchKeys(References references, int founded, Books books) {
         if (read.type().isUnknown() || (read.type().isFailure() && references.parse(row.reference()) == null)) {
             return row.with(placed(read, gateway), row.gateway());
         }
-        return gateway > 0 && read.type().isStandalone() ? new Settlements.Row(row.seq(), read, nameOf(gateway)) : row;
+        return gateway > 0 && read.type().isStandalone()
+                ? new Settlements.Row(row.seq(), read, GatewayLabel.of(gateway))
+                : row;
     }
 
     /** From V0_5 a payment may be at any gateway, so only the feed that its row came from tells. A lost payout takes its row's. */
@@ -50,36 +49,15 @@ record MatchKeys(References references, int founded, Books books) {
                 ? references.parse(row.reference())
                 : null;
         boolean isUsual = ref == null
-                ? gateway == 0 || !books.level().atLeast(FeatureLevel.V0_5)
+                ? (gateway == 0 && !(founded > 1 && books.level().atLeast(FeatureLevel.V0_6)))
+                        || !books.level().atLeast(FeatureLevel.V0_5)
                 : ref.kind() != OperationRef.Kind.PAYOUT
                         && GatewayNumber.BY_HASH.place(ref.owner(), founded) == gateway;
         return isUsual ? row : row.with(row.movement(), GatewayNumber.of(gateway + 1));
     }
 
     static Movement placed(Movement row, int gateway) {
-        return new Movement(row.id(), row.type(), row.currency(), row.amount(), nameOf(gateway), row.detail());
-    }
-
-    private static String nameOf(int gateway) {
-        return GATEWAY + (gateway + 1);
-    }
-
-    /** That of a break's row. With several, it is unknown for one that release 0.3 read, and that has no owner. */
-    static OptionalInt gatewayOf(Difference row, int founded) {
-        OptionalInt named = gatewayNamed(row.either().parent());
-        return named.isPresent()
-                        || (founded > 1
-                                && row.owner().isEmpty()
-                                && !row.gateway().isRecorded())
-                ? named
-                : OptionalInt.of(row.gateway().place(row.owner(), founded));
-    }
-
-    /** The gateway whose name {@link #placed} has put there. */
-    private static OptionalInt gatewayNamed(String text) {
-        return text.matches(GATEWAY + "[1-9][0-9]{0,3}")
-                ? OptionalInt.of(Integer.parseInt(text.substring(GATEWAY.length())) - 1)
-                : OptionalInt.empty();
+        return new Movement(row.id(), row.type(), row.currency(), row.amount(), GatewayLabel.of(gateway), row.detail());
     }
 
     /** @param row one that is {@link #placed} */
@@ -88,10 +66,13 @@ record MatchKeys(References references, int founded, Books books) {
             return 0;
         }
         if (row.movement().type().isStandalone()) {
-            return gatewayNamed(row.reference()).orElse(0);
+            return GatewayLabel.placeIn(row.reference()).orElse(0);
         }
         OperationRef ref = founded > 1 || row.gateway().isRecorded() ? references.parse(row.reference()) : null;
-        return ref == null ? 0 : row.gateway().place(ref.owner(), founded);
+        if (ref == null) {
+            return row.gateway().isRecorded() ? row.gateway().place("", founded) : 0;
+        }
+        return row.gateway().place(ref.owner(), founded);
     }
 
     long of(Settlements.Row row) {

@@ -27,6 +27,7 @@ import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
 import pay.tessaly.money.reconcile.TickedRows;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
@@ -405,7 +406,9 @@ final class Matching {
         int gateway = keys.gatewayOf(straggler.row);
         ShardHistory.Item record = fact.type().isStandalone()
                 ? LateFact.find(history, fact, gateway, books.level())
-                : fact.type().isUnknown() ? null : findLateFact(fact, ref);
+                : fact.type().isUnknown()
+                        ? null
+                        : LateFact.find(history, OperationName.of(ref, fact.id()), books.shard());
         if (record != null) {
             return reportOnceScanned(straggler, ref, record);
         }
@@ -419,10 +422,6 @@ final class Matching {
                             : new ReconcileCommand.TakeBack(fact, ref));
         }
         return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler, ref, List.of());
-    }
-
-    private ShardHistory.@Nullable Item findLateFact(Movement about, @Nullable OperationRef ref) {
-        return LateFact.find(history, about.id(), ref == null ? "" : ref.owner(), books.level());
     }
 
     private boolean judgeFailure(WaitingRows.Straggler straggler, @Nullable OperationRef ref, long nowMs) {
@@ -510,7 +509,8 @@ final class Matching {
         };
         Difference.Cause cause =
                 movement.type().isUnknown() ? Difference.Cause.UNKNOWN_ROW : Difference.Cause.MISSING_IN_LEDGER;
-        if (!movement.type().isLateFact() && findLateFact(movement, ref) != null) {
+        if (!movement.type().isLateFact()
+                && LateFact.find(history, OperationName.of(ref, movement.id()), books.shard()) != null) {
             // Its failure is booked, so the shard knows the operation even if its saga no longer has it.
             cause = Difference.Cause.DUPLICATE;
         }

@@ -276,6 +276,11 @@ final class Reconciler implements Duty {
     }
 
     private void commit(long nowMs) {
+        if (roster().count() > 1
+                && state.books().level().atLeast(FeatureLevel.V0_6)
+                && !state.breaks().index().tellsGatewaysApart()) {
+            propose(new ReconcileCommand.TellGatewaysApart(roster().founded()));
+        }
         if (state.advances() < proposedAdvances) {
             return;
         }
@@ -335,6 +340,7 @@ final class Reconciler implements Duty {
                     ReconcileCommand.Mended _,
                     ReconcileCommand.Told _,
                     ReconcileCommand.TickRows _,
+                    ReconcileCommand.TellGatewaysApart _,
                     ReconcileCommand.PairResolved _,
                     ReconcileCommand.StartSeries _ ->
                 throw new MalformedException("only a shard's leader mends its books");

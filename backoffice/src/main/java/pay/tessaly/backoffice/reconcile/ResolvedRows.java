@@ -84,7 +84,7 @@ final class ResolvedRows {
 
     private void count(Break found) {
         Difference row = found.difference();
-        MatchKeys.gatewayOf(row, gateways)
+        row.place(gateways)
                 .ifPresent(gateway -> row.amounts()
                         .forEach((currency, net) ->
                                 resolved.add(new Resolved(found.number(), found.subject(), gateway, currency, net))));

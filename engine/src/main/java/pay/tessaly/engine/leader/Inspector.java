@@ -20,6 +20,7 @@ import pay.tessaly.engine.query.WaitRank;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
@@ -71,7 +72,9 @@ public final class Inspector {
             case InspectionQuery.FailedLate(String checkout, List<String> operations) ->
                 Reply.of(out -> out.list(
                         operations.stream()
-                                .filter(each -> LateFact.find(history, each, checkout, orchestrator.level()) != null)
+                                .filter(each ->
+                                        LateFact.find(history, OperationName.ofCheckout(checkout, each), orchestrator)
+                                                != null)
                                 .toList(),
                         (each, to) -> to.text(each)));
         };

@@ -213,7 +213,8 @@ final class LostTransfers {
             leader.later(LOOK_EVERY_MS, () -> awaitFeed(call, decline, shownMs, isHeld, otherwise));
         } else if (saved.row() == Declines.Row.NOT_TAKEN
                 && feed.rowsOf(ref.owner()).stream()
-                        .noneMatch(row -> row.movement().id().equals(decline.operation()))) {
+                        .noneMatch(row -> row.movement().id().equals(decline.operation())
+                                && row.reference().equals(references.reference(ref)))) {
             otherwise.run();
         } else {
             book(asMade(call, decline.operation()), isHeld, otherwise);

@@ -16,6 +16,7 @@ import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OneStepSaga;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.SagaStateMachine;
@@ -37,8 +38,8 @@ public sealed interface RecoveryQuery extends Encodable {
         public static final String PAYOUT = "payout:";
     }
 
-    /** Gives whether the late fact with this id is booked, and then whether the ledger has its entries.  */
-    record FindLateFact(String operation, String owner) implements RecoveryQuery {}
+    /** Gives whether this late fact is booked, and then whether the ledger has its entries. It names a payout since V0_6. */
+    record FindLateFact(OperationName fact) implements RecoveryQuery {}
 
     /** Gives open breaks, oldest first. They include every row that the books lack or that isn't understood, unless it is a capture's. Then for each it gives whether a lost refund's terms have been looked up, and what they are. */
     record ListLosses(int afterNumber, int limit) implements RecoveryQuery {}
@@ -47,11 +48,11 @@ public sealed interface RecoveryQuery extends Encodable {
         return switch (this) {
             case Status(String afterKey) -> ok(recovery == null ? RecoveryStatus.OVER : recovery.status(afterKey));
             case FindUnsent asked -> ok(findUnsent(asked, recovery, book));
-            case FindLateFact(String operation, String owner) -> {
+            case FindLateFact(OperationName fact) -> {
                 boolean posting = book instanceof Orchestrator shard
-                        && shard.outbox().holds(entry -> entry.operation().equals(operation));
-                yield ok(out -> out.flag(LateFact.find(history, operation, owner, book.level()) != null)
-                        .flag(!posting));
+                        && shard.outbox().holds(entry -> entry.operation().equals(fact.id()));
+                yield ok(out ->
+                        out.flag(LateFact.find(history, fact, book) != null).flag(!posting));
             }
             case ListLosses(int afterNumber, int limit) -> {
                 List<Break> page = recovery != null && book instanceof Orchestrator
@@ -102,8 +103,10 @@ public sealed interface RecoveryQuery extends Encodable {
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case FindLateFact(String operation, String owner) ->
-                (owner.isEmpty() ? out.number(2) : out.number(6).text(owner)).text(operation);
+            case FindLateFact(OperationName(String owner, String payout, String id)) ->
+                (payout.isEmpty() ? out.number(6) : out.number(20).text(payout))
+                        .text(owner)
+                        .text(id);
             case Status(String afterKey) -> out.number(3).text(afterKey);
             case FindUnsent(List<String> sagas, boolean fails) ->
                 out.number(4).list(sagas, (key, to) -> to.text(key)).flag(fails);
@@ -115,10 +118,9 @@ public sealed interface RecoveryQuery extends Encodable {
     static RecoveryQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
-            case 2 -> new FindLateFact(in.text(), "");
-            case 6 -> {
-                String owner = in.text();
-                yield new FindLateFact(in.text(), owner);
+            case 2, 6, 20 -> {
+                String payout = tag == 20 ? in.text() : "";
+                yield new FindLateFact(new OperationName(tag == 2 ? "" : in.text(), payout, in.text()));
             }
             case 3 -> new Status(in.text());
             case 4 -> new FindUnsent(in.list(Decoder::text), in.flag());

@@ -77,7 +77,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
         checkouts = new Sagas<>(history, Stored.CHECKOUT, Checkout::read);
         refunds = new Sagas<>(history, Stored.REFUND, Refund::read);
         refundable = new Refundable(history);
-        declines = new Declines(history, () -> reconciler.get().failures());
+        declines = new Declines(history, this::level, () -> reconciler.get().failures());
         refunding = new Refunds(history, checkouts, refunds, refundable, declines);
         challenges = new Challenges(this, history);
         outbox = new Outbox(ledgerShards);

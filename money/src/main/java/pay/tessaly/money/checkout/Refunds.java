@@ -11,6 +11,7 @@ import pay.tessaly.money.checkout.RefundTerms.Parts;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.Declines;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -281,8 +282,8 @@ record Refunds(
         long amount = made.split().amount();
         boolean hasFailed = made.step().isDeclined()
                 || declines.contains(
-                        Saga.ownerOf(part.key),
-                        made.step().operation(),
+                        OperationName.ofCheckout(
+                                Saga.ownerOf(part.key), made.step().operation()),
                         made.currency(),
                         made.shares().card());
         return Math.max(

@@ -28,6 +28,7 @@ import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
@@ -81,7 +82,7 @@ public final class Ledger implements SagaStateMachine, Part {
         payouts = new Sagas<>(history, Stored.PAYOUT, Payout::read);
         finance = new Finance(history, this::level, journal, key -> payouts.find(key) != null, this::startPayout);
         pending = new PendingFunds(history, journal);
-        declines = new Declines(history, () -> reconciler.get().failures());
+        declines = new Declines(history, this::level, () -> reconciler.get().failures());
     }
 
     @Override
@@ -211,7 +212,7 @@ public final class Ledger implements SagaStateMachine, Part {
                 effects.settled(ref);
                 payouts.changed(reopen(taken, nowMs, effects), effects);
             }
-        } else if (declines.contains(taken.seller(), paidAs, taken.currency(), taken.amount())) {
+        } else if (declines.contains(OperationName.of(ref, paidAs), taken.currency(), taken.amount())) {
             settle(open, new Outcome(ref, Outcome.Result.SUCCEEDED, paidAs), nowMs, effects);
             declines.failed(ref, paidAs, taken.currency(), taken.amount(), nowMs);
         }

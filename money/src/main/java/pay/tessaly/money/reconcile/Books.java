@@ -9,6 +9,7 @@ import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OneStepSaga;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Saga;
@@ -30,6 +31,9 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
             case null, default -> GatewayNumber.BY_HASH;
         };
     }
+
+    /** Of the operation that it is about. */
+    OperationName nameOf(Difference found);
 
     /** Whether a late fact can be booked. */
     enum Fit {

@@ -22,17 +22,19 @@ import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /** One shard's breaks, and their entries. A restore can bring millions, so they live in the history, with a bit each here. */
 public final class Breaks implements Encodable, Clawbacks.Suspense {
-    private static final String OPERATION = "!operation";
 
     private final int shard;
     private final ShardHistory history;
     private final Books books;
+    private final BreakIndex index;
     private final BitSet open = new BitSet();
     private int count;
     private int withdrawals;
@@ -44,6 +46,11 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         this.shard = shard;
         this.history = history;
         this.books = books;
+        index = new BreakIndex(history, books, this::findOwn);
+    }
+
+    public BreakIndex index() {
+        return index;
     }
 
     /**
@@ -53,8 +60,7 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
      * @param cleared gets what the entries add to the clearing account
      */
     void raise(Difference found, Sums cleared, long nowMs) {
-        String operationKey = operationKey(found.either(), found.owner());
-        Break earlier = firstOf(operationKey);
+        Break earlier = index.firstOf(found.either(), found.owner(), found.gateway());
         Difference whole = earlier == null ? null : named(earlier.difference().completedBy(found));
         Difference single = requireNonNull(named(found));
         if (earlier != null && whole != null) {
@@ -67,52 +73,32 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
             boolean repeated = earlier != null && found.inLedger() == null;
             add(repeated ? found.because(Difference.Cause.DUPLICATE) : single, cleared, nowMs);
             if (earlier == null) {
-                history.append(Stored.BREAK_INDEX, operationKey, out -> out.number(count));
+                index.add(found, count);
             }
         }
     }
 
-    private @Nullable Break firstOf(String operationKey) {
-        ShardHistory.Item indexed = history.find(operationKey);
-        return indexed == null ? null : findOwn(indexed.value().count());
-    }
-
-    /** Another gateway's operation may have taken the id. A failure has its operation's id, and a key of its own. */
-    private String operationKey(Movement operation, String owner) {
-        return operationKey(operation.type().isFailure() ? "!failure" : OPERATION, operation.id(), owner);
-    }
-
-    private String operationKey(String kind, String id, String owner) {
-        String own = kind + '@' + owner + ':' + id;
-        String plain = kind + ':' + id;
-        if (owner.isEmpty() || !books.level().atLeast(FeatureLevel.V0_4)) {
-            return plain;
-        }
-        Break first = firstOf(plain);
-        boolean isTaken = first != null
-                && !first.difference().owner().isEmpty()
-                && !first.difference().owner().equals(owner);
-        return isTaken || firstOf(own) != null ? own : plain;
-    }
-
     @Override
     public boolean cameInOrder(String checkout, String first, String second) {
-        Break earlier = firstOf(operationKey(OPERATION, first, checkout));
-        Break later = firstOf(operationKey(OPERATION, second, checkout));
+        Break earlier = index.firstOf(OperationName.ofCheckout(checkout, first), false);
+        Break later = index.firstOf(OperationName.ofCheckout(checkout, second), false);
         return earlier != null && later != null && earlier.number() < later.number();
     }
 
     /** The difference of an operation whose row is a break, resolved or not, because the shard has no record of it. */
     @Nullable
-    Difference lackingRecord(Movement operation, String owner) {
-        Break found = firstOf(operationKey(operation, owner));
+    Difference lackingRecord(Movement operation, OperationName name, GatewayNumber gateway) {
+        Break found = index.firstOf(operation, name.owner(), gateway);
+        if (index.tellsGatewaysApart() && !name.owner().isEmpty()) {
+            Break own = index.firstOf(name, operation.type().isFailure());
+            found = own == null && found != null && found.difference().owner().isEmpty() ? found : own;
+        }
         return found == null || found.difference().inLedger() != null ? null : found.difference();
     }
 
     /** The number of the break that the failure's row opened, and that its booking has then completed, or 0. */
-    public int openedAheadOf(Movement failure, String owner) {
-        ShardHistory.Item indexed = history.find(operationKey(failure, owner));
-        Break found = indexed == null ? null : find(indexed.value().count());
+    public int openedAheadOf(Movement failure, String owner, GatewayNumber gateway) {
+        Break found = find(index.numberOf(failure, owner, gateway));
         return found == null || found.difference().inLedger() == null ? 0 : found.number();
     }
 

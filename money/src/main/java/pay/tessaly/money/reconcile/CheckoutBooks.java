@@ -12,6 +12,7 @@ import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
@@ -91,6 +92,11 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
                 : isOwn || step.isOpen() || isUnopened || (inAnyOrder && isNamed);
         Step capture = checkout.steps().capture(leg);
         return fits && shard.clawbacks().admits(clawback(fact, parent, checkout), capture) ? Fit.NOW : Fit.NEVER;
+    }
+
+    @Override
+    public OperationName nameOf(Difference found) {
+        return OperationName.ofCheckout(found.owner(), found.either().id());
     }
 
     @Override

@@ -24,6 +24,7 @@ public record CheckoutsRead(Reconciliation state) {
                     ReconcileCommand.StartSeries _,
                     ReconcileCommand.PostAgain _,
                     ReconcileCommand.TickRows _,
+                    ReconcileCommand.TellGatewaysApart _,
                     ReconcileCommand.Mended _,
                     ReconcileCommand.SavePosition _ -> Stream.empty();
         };

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
 
 /**
@@ -69,6 +71,24 @@ public record Difference(
     /** See {@link Booked#owner}. */
     public String owner() {
         return checkout.isEmpty() ? seller : checkout;
+    }
+
+    /** See {@link OperationRef#part}. Only for a row with an owner, whose reference is this cluster's and ends with that and the attempt. */
+    String partInReference() {
+        String[] parts = reference.split(":", -1);
+        return parts.length < 2 ? "" : parts[parts.length - 2];
+    }
+
+    /**
+     * Its gateway's place in the list. With several, it is unknown for one that names neither that nor an owner.
+     *
+     * @param founded how many gateways an owner's hash chooses among
+     */
+    public OptionalInt place(int founded) {
+        OptionalInt named = GatewayLabel.placeIn(either().parent());
+        return named.isPresent() || (founded > 1 && owner().isEmpty() && !gateway.isRecorded())
+                ? named
+                : OptionalInt.of(gateway.place(owner(), founded));
     }
 
     /** For each currency, what the gateway's record has more than the ledger's. There are no zeros. */

@@ -39,7 +39,8 @@ record Failures(Reconciliation state) implements Declines.Booker {
                 ? state.breaks()
                         .lackingRecord(
                                 Movement.failureOf(decline).failedOperation(),
-                                decline.ref().owner())
+                                decline.name(),
+                                state.books().gatewayOf(decline.ref()))
                 : null;
         if (lacking != null && isRowOf(decline, lacking.either())) {
             state.raise(lacking.recordOnly(), nowMs);
@@ -55,7 +56,10 @@ record Failures(Reconciliation state) implements Declines.Booker {
         Movement row = found.either();
         if (!row.type().isFailure()
                 || !found.owner().isEmpty()
-                || state.breaks().lackingRecord(row.failedOperation(), "") != null) {
+                || state.breaks()
+                                .lackingRecord(
+                                        row.failedOperation(), state.books().nameOf(found), found.gateway())
+                        != null) {
             return found;
         }
         return new Difference(
@@ -100,7 +104,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
             return null;
         }
         Movement side = found.either();
-        Declines.Saved saved = declines().find(found.owner(), side.id(), side.currency(), side.amount());
+        Declines.Saved saved = declines().find(state.books().nameOf(found), side.currency(), side.amount());
         return saved != null && isRowOf(saved.decline(), side) ? saved : null;
     }
 
@@ -142,8 +146,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
     /** Whether a checkout shard's failure has an event of its own: it has, unless its saga took only the decline. */
     boolean deservesEvent(LateFact fact) {
         Movement failure = fact.booked().movement();
-        Declines.Saved saved =
-                declines().find(fact.booked().owner(), failure.id(), failure.currency(), failure.amount());
+        Declines.Saved saved = declines().find(fact.name(), failure.currency(), failure.amount());
         return saved == null
                 || saved.row() != Row.TAKEN_UNPOSTED
                 || state.books().stepOf(saved.decline().ref()) == null;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
@@ -51,7 +52,8 @@ final class ForgottenPayouts implements Ledger.Forgotten {
         for (Movement returned : returnsByPayout.getOrDefault(key, List.of())) {
             reconciliation.apply(new ReconcileCommand.TakeBack(returned, asked.firstAttempt()), nowMs);
         }
-        if (ledger.declines().contains(asked.seller(), row.id(), row.currency(), row.amount())) {
+        if (ledger.declines()
+                .contains(OperationName.of(asked.firstAttempt(), row.id()), row.currency(), row.amount())) {
             ledger.declines().failed(asked.firstAttempt(), row.id(), row.currency(), row.amount(), nowMs);
         }
         return ledger.find(key);
@@ -72,9 +74,7 @@ final class ForgottenPayouts implements Ledger.Forgotten {
                 || difference.seller().isEmpty()) {
             return;
         }
-        // It has a seller only if the reference is this cluster's, which ends with the id and the attempt.
-        String[] parts = difference.reference().split(":", -1);
-        String key = Saga.key(difference.seller(), parts[parts.length - 2]);
+        String key = Saga.key(difference.seller(), difference.partInReference());
         switch (difference.either().type()) {
             case PAYOUT -> breakByPayout.putIfAbsent(key, found);
             case PAYOUT_RETURN ->

@@ -8,6 +8,9 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.money.saga.OneStepSaga;
+import pay.tessaly.money.saga.OperationName;
+import pay.tessaly.money.saga.SagaStateMachine;
 
 /**
  * Something that the gateway did by itself, and that is booked.
@@ -29,22 +32,28 @@ public record LateFact(
 
     /**
      * The history's key, which is also its event's. An id is unique only at its own gateway, so from V0_4 the key also has the
-     * fact's owner, or else the gateway's number.
+     * fact's {@link OperationName}, or else the gateway's number.
      */
-    static String key(Booked fact, int gateway, FeatureLevel level) {
-        String operation = fact.movement().id();
+    String key(int gateway, FeatureLevel level) {
         if (!level.atLeast(FeatureLevel.V0_4)) {
-            return plainKey(operation);
+            return plainKey();
         }
-        return fact.owner().isEmpty() ? key(operation, gateway) : key(operation, fact.owner());
+        return booked.owner().isEmpty() ? key(name().id(), gateway) : key(name().storedAt(level));
+    }
+
+    OperationName name() {
+        return new OperationName(
+                booked.owner(),
+                booked.checkout().isEmpty() ? transfer : "",
+                booked.movement().id());
     }
 
     private static String plainKey(String operation) {
         return "!late:" + operation;
     }
 
-    private static String key(String operation, String owner) {
-        return "!late@" + owner + ':' + operation;
+    private static String key(OperationName operation) {
+        return "!late@" + operation.payment() + ':' + operation.id();
     }
 
     private static String key(String operation, int gateway) {
@@ -61,17 +70,32 @@ public record LateFact(
         return key.startsWith("!late#") ? Integer.parseInt(key.substring("!late#".length(), key.indexOf(':'))) : 0;
     }
 
-    /** The record of a fact about this checkout, or about this seller's payout. */
-    public static ShardHistory.@Nullable Item find(
-            ShardHistory history, String operation, String owner, FeatureLevel level) {
-        return find(
-                history, key(operation, owner), operation, old -> old.owner().equals(owner), level);
+    /** The record of a fact about a checkout or a payout. */
+    public static ShardHistory.@Nullable Item find(ShardHistory history, OperationName fact, SagaStateMachine shard) {
+        OperationName stored = fact.storedAt(shard.level());
+        ShardHistory.Item ofOwner = find(
+                history,
+                key(fact.storedAt(FeatureLevel.V0_5)),
+                fact.id(),
+                old -> old.owner().equals(fact.owner()),
+                shard.level());
+        return stored.payout().isEmpty()
+                        || (ofOwner != null && read(ofOwner.value().fork()).isOfPayout(fact, shard))
+                ? ofOwner
+                : history.find(key(stored));
+    }
+
+    /** A return from before V0_5 names no payout, but is of the one gateway that paid its seller then. */
+    private boolean isOfPayout(OperationName fact, SagaStateMachine shard) {
+        return transfer.isEmpty()
+                ? shard.find(fact.payment()) instanceof OneStepSaga payout
+                        && !payout.gateway().isRecorded()
+                : transfer.equals(fact.payout());
     }
 
     /** What that record has as booked. */
-    public static @Nullable Movement findMovement(
-            ShardHistory history, String operation, String owner, FeatureLevel level) {
-        ShardHistory.Item record = find(history, operation, owner, level);
+    public static @Nullable Movement findMovement(ShardHistory history, OperationName fact, SagaStateMachine shard) {
+        ShardHistory.Item record = find(history, fact, shard);
         return record == null ? null : read(record.value()).booked.movement();
     }
 

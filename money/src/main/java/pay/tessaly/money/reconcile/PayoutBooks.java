@@ -12,6 +12,7 @@ import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
@@ -69,6 +70,24 @@ public record PayoutBooks(Ledger shard, Effects effects) implements Books {
                         && (!failed || fact.amount() == payout.amount())
                 ? Fit.NOW
                 : Fit.NEVER;
+    }
+
+    /** A record that lacks its row has no reference, so its payout is the one with that id at its gateway. */
+    @Override
+    public OperationName nameOf(Difference found) {
+        String id = found.either().id();
+        String[] payout = {found.seller().isEmpty() ? "" : found.partInReference()};
+        if (found.reference().isEmpty()) {
+            shard.payoutsWith(id).forEach(in -> {
+                String key = in.text();
+                if (Saga.ownerOf(key).equals(found.seller())
+                        && shard.find(key) instanceof Payout known
+                        && known.gateway().equals(found.gateway())) {
+                    payout[0] = Saga.idOf(key);
+                }
+            });
+        }
+        return new OperationName(found.owner(), payout[0], id);
     }
 
     @Override

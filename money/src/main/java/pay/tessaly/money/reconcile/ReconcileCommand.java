@@ -93,6 +93,9 @@ public sealed interface ReconcileCommand extends Encodable {
     /** See {@link TickedRows}. Only the leader proposes it, since V0_5. */
     record TickRows(List<TickedRows.Tick> ticks) implements ReconcileCommand {}
 
+    /** See {@link BreakIndex#tellGatewaysApart}. Only the leader proposes it, since V0_6. */
+    record TellGatewaysApart(int founded) implements ReconcileCommand {}
+
     /** It replaces the gateway's last one. */
     record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
@@ -119,6 +122,7 @@ public sealed interface ReconcileCommand extends Encodable {
             case StartSeries(int series) -> out.number(81).number(series);
             case PostAgain(Break resolved) -> resolved.write(out.number(33));
             case TickRows(List<TickedRows.Tick> ticks) -> out.number(37).list(ticks, TickedRows.Tick::write);
+            case TellGatewaysApart(int founded) -> out.number(40).number(founded);
             case Mended() -> out.number(31);
             case FailedElsewhere(Movement failure) -> failure.write(out.number(34));
             case Told(int lateFacts) -> out.number(35).number(lateFacts);
@@ -176,6 +180,7 @@ public sealed interface ReconcileCommand extends Encodable {
                 yield new BookRow(Movement.read(in), gateway);
             }
             case 33 -> new PostAgain(Break.read(in));
+            case 40 -> new TellGatewaysApart(in.count());
             case 31 -> new Mended();
             case 34 -> new FailedElsewhere(Movement.read(in));
             case 35 -> new Told(in.count());

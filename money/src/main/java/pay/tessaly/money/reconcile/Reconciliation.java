@@ -27,6 +27,7 @@ import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
@@ -112,6 +113,10 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 new TickedRows(history).add(ticks);
                 yield Verdict.OK;
             }
+            case ReconcileCommand.TellGatewaysApart(int founded) -> {
+                breaks.index().tellGatewaysApart(founded);
+                yield Verdict.OK;
+            }
             case ReconcileCommand.Mended() -> {
                 needsMending = false;
                 yield Verdict.OK;
@@ -145,7 +150,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
             return Reply.of(found);
         }
         boolean mayBeFailure = keepsDeclines() && !known.amounts().isEmpty();
-        if (mayBeFailure && unknownFailures.isBooked(known.either(), known.owner())) {
+        if (mayBeFailure && unknownFailures.isBooked(known)) {
             withdraw(found.number(), nowMs);
         } else {
             Sums cleared = new Sums();
@@ -171,7 +176,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
             return;
         }
         Difference row = found.difference();
-        if (unknownFailures.isBooked(row.either(), row.owner())) {
+        if (unknownFailures.isBooked(row)) {
             withdraw(found.number(), nowMs);
         } else {
             unknownFailures.await(row.either(), row.owner(), found.number());
@@ -204,7 +209,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         for (Difference reported : advance.found()) {
             boolean isBare =
                     reported.either().type().isFailure() && reported.owner().isEmpty();
-            if (isBare && unknownFailures.isBooked(reported.either(), "")) {
+            if (isBare && unknownFailures.isBooked(reported)) {
                 continue;
             }
             Difference found = failures.unknownIfStray(reported);
@@ -235,7 +240,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
      */
     boolean compareWithBookedFailure(Difference found, long nowMs) {
         Movement row = found.either();
-        Movement booked = LateFact.findMovement(history, row.id(), found.owner(), books.level());
+        Movement booked = LateFact.findMovement(history, books.nameOf(found), books.shard());
         if (booked == null || booked.type() != row.type()) {
             return false;
         }
@@ -287,7 +292,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     void post(Movement fact, OperationRef parent, long nowMs) {
         String seller = books.sellerOf(parent);
         long excess = books.book(fact, parent, nowMs);
-        ShardHistory.Item listed = LateFact.find(history, fact.id(), parent.owner(), books.level());
+        ShardHistory.Item listed = LateFact.find(history, OperationName.of(parent, fact.id()), books.shard());
         boolean mayWait = fact.type().isFailure() && failures.awaitsEndOfSaga(parent);
         if (listed == null) {
             record(fact, parent, seller, books.gatewayOf(parent), mayWait, nowMs);
@@ -335,8 +340,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
 
     public void takeOverFailures(Decoder in, FeatureLevel written) {
         if (written.atLeast(FeatureLevel.V0_5)) {
-            in.list(LateFact::read)
-                    .forEach(fact -> inheritedFailures.put(LateFact.key(fact.booked(), 0, written), fact));
+            in.list(LateFact::read).forEach(fact -> inheritedFailures.put(fact.key(0, written), fact));
         }
     }
 
@@ -346,7 +350,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     }
 
     private void announceIfWaiting(LateFact fact, long nowMs) {
-        String key = LateFact.key(fact.booked(), 0, books.level());
+        String key = fact.key(0, books.level());
         ShardHistory.Item latest = fact.isSilent() ? history.find(key) : null;
         if (latest != null && LateFact.read(latest.value()).isSilent() && failures.deservesEvent(fact)) {
             announce(key, fact, failures.sellerOf(fact), nowMs);
@@ -365,16 +369,17 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 isSilent,
                 nowMs);
         if (fact.type().isFailure()) {
-            countFailure(fact, parent.owner(), nowMs);
+            OperationName name = OperationName.of(parent, fact.id());
+            countFailure(fact, name, gateway, nowMs);
             if (keepsDeclines()) {
-                unknownFailures.bookedHere(fact, parent.owner(), nowMs);
+                unknownFailures.bookedHere(fact, name, nowMs);
             }
         }
     }
 
     /** No row will bring it into the totals, unless one has done so as a break. */
-    private void countFailure(Movement failure, String owner, long nowMs) {
-        Difference row = keepsDeclines() ? breaks.lackingRecord(failure, owner) : null;
+    private void countFailure(Movement failure, OperationName name, GatewayNumber gateway, long nowMs) {
+        Difference row = keepsDeclines() ? breaks.lackingRecord(failure, name, gateway) : null;
         if (row == null) {
             countOnBothSides(failure);
         } else {
@@ -417,15 +422,13 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
 
     boolean isNew(Movement fact, OperationRef parent) {
         return books.level().atLeast(fact.type().since())
-                && LateFact.find(history, fact.id(), parent.owner(), books.level()) == null;
+                && LateFact.find(history, OperationName.of(parent, fact.id()), books.shard()) == null;
     }
 
     private void record(Booked fact, int gateway, String transfer, boolean isSilent, long nowMs) {
         lateFacts++;
-        long position = history.append(
-                Stored.LATE_FACT,
-                LateFact.key(fact, gateway, books.level()),
-                new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent));
+        var listed = new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent);
+        long position = history.append(Stored.LATE_FACT, listed.key(gateway, books.level()), listed);
         history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }
 

@@ -1,9 +1,12 @@
 package pay.tessaly.money.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.Stored;
 
 /**
@@ -16,14 +19,19 @@ import pay.tessaly.money.saga.Stored;
  */
 record UnknownFailures(ShardHistory history, Reconciliation state) {
     /** Whether this row, as it is now understood, is a failure that is booked. */
-    boolean isBooked(Movement row, String owner) {
-        if (owner.isEmpty()) {
-            List<String> gateways = gatewaysOf(row);
-            return row.parent().isEmpty() ? !gateways.isEmpty() : gateways.contains(row.parent());
+    boolean isBooked(Difference found) {
+        Movement row = found.either();
+        if (found.owner().isEmpty()) {
+            return isBookedElsewhere(row);
         }
-        Movement booked =
-                LateFact.findMovement(history, row.id(), owner, state.books().level());
+        Movement booked = LateFact.findMovement(
+                history, state.books().nameOf(found), state.books().shard());
         return booked != null && booked.type().isFailure() && termsOf(booked).equals(termsOf(row));
+    }
+
+    private boolean isBookedElsewhere(Movement row) {
+        List<String> gateways = gatewaysOf(row);
+        return row.parent().isEmpty() ? !gateways.isEmpty() : gateways.contains(row.parent());
     }
 
     /** Notes the break of a row whose failure isn't booked, and may yet be. */
@@ -38,18 +46,28 @@ record UnknownFailures(ShardHistory history, Reconciliation state) {
         return breaksOf(row, owner).contains(breakNumber);
     }
 
-    void bookedHere(Movement failure, String owner, long nowMs) {
-        breaksOf(failure, owner).forEach(number -> state.withdraw(number, nowMs));
+    /** The rows that await a seller's failure may be of other payouts, at other gateways. */
+    void bookedHere(Movement failure, OperationName name, long nowMs) {
+        Books books = state.books();
+        for (int number : breaksOf(failure, name.owner())) {
+            if (name.storedAt(books.level()).payout().isEmpty()
+                    || books.nameOf(requireNonNull(state.breaks().find(number)).difference())
+                            .equals(name)) {
+                state.withdraw(number, nowMs);
+            }
+        }
     }
 
     void bookedElsewhere(Movement failure, long nowMs) {
-        if (!isBooked(failure, "")) {
+        if (!isBookedElsewhere(failure)) {
+            var name = new OperationName("", "", failure.id());
             List<String> gateways = new ArrayList<>(gatewaysOf(failure));
             gateways.add(failure.parent());
             history.append(
                     Stored.BREAK_INDEX, toldKey(failure), out -> out.list(gateways, (each, to) -> to.text(each)));
-            bookedHere(failure, "", nowMs);
-            bookedHere(new Movement(failure.id(), failure.type(), failure.currency(), failure.amount(), ""), "", nowMs);
+            bookedHere(failure, name, nowMs);
+            bookedHere(
+                    new Movement(failure.id(), failure.type(), failure.currency(), failure.amount(), ""), name, nowMs);
         }
     }
 

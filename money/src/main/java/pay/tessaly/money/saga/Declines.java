@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 
 /**
@@ -54,9 +55,11 @@ public final class Declines {
 
     private final ShardHistory history;
 
+    private final Supplier<FeatureLevel> level;
     private final Supplier<Booker> booker;
 
-    public Declines(ShardHistory history, Supplier<Booker> booker) {
+    public Declines(ShardHistory history, Supplier<FeatureLevel> level, Supplier<Booker> booker) {
+        this.level = level;
         this.history = history;
         this.booker = booker;
     }
@@ -100,25 +103,35 @@ public final class Declines {
     }
 
     private void save(Decline decline, Row row, GatewayNumber gateway) {
-        String key = key(decline.ref().owner(), decline.operation(), decline.currency(), decline.amount());
+        String key = key(decline.name().storedAt(level.get()), decline.currency(), decline.amount());
         history.append(Stored.DECLINE, key, new Saved(decline, row, gateway));
     }
 
-    public boolean contains(String owner, String operation, String currency, long amount) {
-        return find(owner, operation, currency, amount) != null;
+    public boolean contains(OperationName operation, String currency, long amount) {
+        return find(operation, currency, amount) != null;
     }
 
     public @Nullable Saved find(Decline decline) {
-        return find(decline.ref().owner(), decline.operation(), decline.currency(), decline.amount());
+        return find(decline.name(), decline.currency(), decline.amount());
     }
 
-    public @Nullable Saved find(String owner, String operation, String currency, long amount) {
-        ShardHistory.Item item = history.find(key(owner, operation, currency, amount));
+    public @Nullable Saved find(OperationName operation, String currency, long amount) {
+        OperationName stored = operation.storedAt(level.get());
+        Saved saved = read(stored, currency, amount);
+        if (saved != null || stored.payout().isEmpty()) {
+            return saved;
+        }
+        Saved older = read(operation.storedAt(FeatureLevel.V0_5), currency, amount);
+        return older != null && older.decline.name().equals(operation) ? older : null;
+    }
+
+    private @Nullable Saved read(OperationName operation, String currency, long amount) {
+        ShardHistory.Item item = history.find(key(operation, currency, amount));
         return item == null ? null : Saved.read(item.value());
     }
 
     /** An operation with other terms is another one. No id contains a colon. */
-    private static String key(String owner, String operation, String currency, long amount) {
-        return owner + "#:" + currency + ':' + amount + ':' + operation;
+    private static String key(OperationName operation, String currency, long amount) {
+        return operation.payment() + "#:" + currency + ':' + amount + ':' + operation.id();
     }
 }

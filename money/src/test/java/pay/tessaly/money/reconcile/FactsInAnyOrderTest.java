@@ -21,6 +21,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Movement.Type;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
@@ -253,7 +254,7 @@ class FactsInAnyOrderTest {
         }
 
         private boolean isWin(String operation) {
-            return LateFact.read(LateFact.find(shop.history(), operation, "c", FeatureLevel.LATEST)
+            return LateFact.read(LateFact.find(shop.history(), OperationName.ofCheckout("c", operation), shop.shard())
                                     .value())
                             .booked()
                             .movement()
