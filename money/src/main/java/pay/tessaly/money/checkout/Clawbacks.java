@@ -126,12 +126,21 @@ public final class Clawbacks {
         Refund returned = fact.refund.isEmpty()
                 ? null
                 : (Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)));
+        boolean tellsDisputesApart = context.level().atLeast(FeatureLevel.V0_6);
         switch (fact.kind) {
-            case CHARGEBACK -> balance.chargedBack += fact.amount;
+            case CHARGEBACK -> {
+                if (tellsDisputesApart) {
+                    balance.reallocations = balance.reallocations.afterChargeback(fact.amount);
+                }
+                balance.chargedBack += fact.amount;
+            }
             case CHARGEBACK_REVERSAL -> {
+                Reallocations before = balance.reallocations;
+                balance.reallocations = tellsDisputesApart
+                        ? before.afterWin(fact.amount, balance.disputed())
+                        : before.afterWinOfOldest(fact.amount);
                 balance.chargedBack -= fact.amount;
-                long undone = Math.min(fact.amount, balance.reallocations.unwon());
-                balance.reallocations = balance.reallocations.afterWin(fact.amount);
+                long undone = Math.min(fact.amount, before.unwon() - balance.reallocations.unwon());
                 balance.remember(past -> past.afterWin(fact.amount).afterUndoingAllocations(undone), context);
             }
             case CAPTURE_FAILURE -> balance.captureFailed = true;
@@ -377,9 +386,13 @@ public final class Clawbacks {
             Split whole = sold.split();
             Split given = balance.refunded;
             boolean stand = balance.isAllocated() && !balance.captureFailed;
-            long fee = (stand ? 0 : ProRata.shortfall(whole.fee(), whole.amount(), given.fee(), given.amount()))
+            long fee = (stand
+                            ? balance.feeBesideRefunds
+                            : ProRata.shortfall(whole.fee(), whole.amount(), given.fee(), given.amount()))
                     - balance.evenedFee;
-            long tax = (stand ? 0 : ProRata.shortfall(whole.tax(), whole.amount(), given.tax(), given.amount()))
+            long tax = (stand
+                            ? balance.taxBesideRefunds
+                            : ProRata.shortfall(whole.tax(), whole.amount(), given.tax(), given.amount()))
                     - balance.evenedTax;
             if ((fee != 0 || tax != 0) && refundsInFlight().isEmpty()) {
                 postRounding(EntryKind.ROUNDING_KEPT, Math.max(0, -fee), Math.max(0, -tax));

@@ -21,6 +21,8 @@ public final class LegBalance implements Encodable {
     private static final int ALLOCATED_REFUNDS = 3;
     private static final int REALLOCATIONS = 4;
     private static final int PAST = 5;
+    private static final int FEE_BESIDE_REFUNDS = 6;
+    private static final int TAX_BESIDE_REFUNDS = 7;
 
     /** What the check of an upgrade from release 0.2 reads of a record. */
     public record Totals(
@@ -84,6 +86,10 @@ public final class LegBalance implements Encodable {
     // What has gone back beside those shares, to even that out. Either may be negative.
     long evenedFee;
     long evenedTax;
+
+    // What the refund of all the rest is to give back, and its amount has no room for.
+    long feeBesideRefunds;
+    long taxBesideRefunds;
 
     // The sources' parts of {@link #refunded}: that of a client's refunds, and that of {@link #unsold}.
     Funding fundingRefunded = Funding.NONE;
@@ -187,7 +193,21 @@ public final class LegBalance implements Encodable {
         mayBeUneven |= shares.isAllocated();
     }
 
+    /**
+     * Must precede the taking of a refund. If that is of all the rest, it returns all fee and tax that it doesn't state.
+     *
+     * @param usual see {@link #nextSplit}
+     */
+    void returnRest(Split leg, Split usual, Allocation asked, FeatureLevel level) {
+        if (level.atLeast(FeatureLevel.V0_6) && isAllocated() && refunded.amount() + usual.amount() == leg.amount()) {
+            feeBesideRefunds = asked.fee() == Allocation.UNSET ? feeLeft(leg) - usual.fee() : 0;
+            taxBesideRefunds = asked.tax() == Allocation.UNSET ? taxLeft(leg) - usual.tax() : 0;
+        }
+    }
+
     void giveBack(Refund refund, Context context) {
+        feeBesideRefunds = 0;
+        taxBesideRefunds = 0;
         RefundShares shares = refund.shares();
         remember(before -> before.with(refund, true), context);
         mayBeUneven |= context.level().atLeast(FeatureLevel.V0_4);
@@ -250,6 +270,8 @@ public final class LegBalance implements Encodable {
                     .number(ALLOCATED_REFUNDS, allocatedRefunds)
                     .nested(REALLOCATIONS, reallocations.isEmpty() ? null : reallocations)
                     .nested(PAST, past.restores() > 0 ? past : null)
+                    .number(FEE_BESIDE_REFUNDS, feeBesideRefunds)
+                    .number(TAX_BESIDE_REFUNDS, taxBesideRefunds)
                     .end();
         }
     }
@@ -276,7 +298,9 @@ public final class LegBalance implements Encodable {
             balance.mayBeUneven = in.flag();
             balance.evenedFee = in.number();
             balance.evenedTax = in.number();
-            TaggedFields fields = TaggedFields.readIfAny(in, PAST);
+            TaggedFields fields = TaggedFields.readIfAny(in, TAX_BESIDE_REFUNDS);
+            balance.feeBesideRefunds = fields.number(FEE_BESIDE_REFUNDS);
+            balance.taxBesideRefunds = fields.number(TAX_BESIDE_REFUNDS);
             balance.past = requireNonNullElse(fields.nested(PAST, LegPast::read), LegPast.NONE);
             balance.fundingRefunded = Funding.in(fields, FUNDING_REFUNDED);
             balance.fundingUnsold = Funding.in(fields, FUNDING_UNSOLD);

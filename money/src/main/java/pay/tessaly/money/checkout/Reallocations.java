@@ -2,6 +2,8 @@ package pay.tessaly.money.checkout;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -35,8 +37,46 @@ record Reallocations(List<Standing> standing, Split posted) implements Encodable
         return new Reallocations(all, posted);
     }
 
-    /** A win names only its capture, so it counts for the disputes that were allocated, the oldest first. */
-    Reallocations afterWin(long amount) {
+    /**
+     * A win names only its capture, so its amount must tell whose it is. It is of the allocated dispute that has just that much
+     * open, or else of the others if they have enough, or else of the first allocated one that has. Beyond that it is of several.
+     *
+     * @param disputed what all of the leg's disputes had open. A win of more is ahead of its chargeback, and undoes nothing yet
+     */
+    Reallocations afterWin(long amount, long disputed) {
+        long unallocated = Math.max(0, disputed - unwon());
+        int own = first(each -> each.unwon == amount);
+        if (own < 0 && amount > unallocated && amount < disputed) {
+            own = first(each -> each.unwon > amount);
+        }
+        if (own >= 0) {
+            return with(own, standing.get(own).unwon - amount);
+        }
+        return amount > disputed ? this : afterWinOfOldest(Math.max(0, unwon() - (disputed - amount)));
+    }
+
+    /** A win that was taken for part of an allocated dispute was this chargeback's, if it had just its amount. */
+    Reallocations afterChargeback(long amount) {
+        int overtaken = first(each -> each.chargeback - each.unwon == amount);
+        return overtaken < 0 ? this : with(overtaken, standing.get(overtaken).chargeback);
+    }
+
+    private int first(Predicate<Standing> wanted) {
+        return IntStream.range(0, standing.size())
+                .filter(index -> wanted.test(standing.get(index)))
+                .findFirst()
+                .orElse(-1);
+    }
+
+    private Reallocations with(int index, long unwon) {
+        List<Standing> all = new ArrayList<>(standing);
+        all.set(index, new Standing(all.get(index).moved, all.get(index).chargeback, unwon));
+        all.removeIf(each -> each.unwon == 0);
+        return new Reallocations(all, posted);
+    }
+
+    /** Counts it for the allocated disputes, the oldest first. Below V0_6 every win is counted so. */
+    Reallocations afterWinOfOldest(long amount) {
         List<Standing> rest = new ArrayList<>();
         long left = amount;
         for (Standing each : standing) {

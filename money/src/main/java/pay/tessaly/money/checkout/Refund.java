@@ -128,11 +128,12 @@ public final class Refund extends OneStepSaga {
         boolean isSold = checkout.isSold(leg, context.level());
         RefundShares shares = null;
         if (known instanceof Lost.WithoutCard(Funding sources)) {
-            shares = refundable.takeFromSources(checkout.key(), sold, sources, asked);
+            shares = refundable.takeFromSources(checkout.key(), sold, sources, asked, context.level());
         } else if (isSold) {
             shares = shownTerms == null
                     ? refundable.take(checkout.key(), sold, amount, asked, context.level())
-                    : refundable.takeAgain(checkout.key(), sold, amount, lost == null ? null : lost.shares());
+                    : refundable.takeAgain(
+                            checkout.key(), sold, amount, lost == null ? null : lost.shares(), context.level());
         }
         if (shares == null) {
             refund.phase = isSold || checkout.phase() == Checkout.Phase.COMPLETED

@@ -28,6 +28,16 @@ public record RefundShares(
         return usual != null;
     }
 
+    /** A request that would have come to these shares. */
+    Allocation asked() {
+        return usual == null
+                ? Allocation.USUAL
+                : new Allocation(
+                        split.fee() == usual.fee() ? Allocation.UNSET : split.fee(),
+                        split.tax() == usual.tax() ? Allocation.UNSET : split.tax(),
+                        platformShare);
+    }
+
     /** Whether a request would have come to the same. So a repeat may spell a default out. */
     boolean followFrom(long amount, Allocation asked) {
         return amount == split.amount()

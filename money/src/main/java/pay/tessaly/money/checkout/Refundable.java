@@ -43,13 +43,16 @@ public record Refundable(ShardHistory history) {
         Split usual = level.atLeast(FeatureLevel.V0_3)
                 ? balance.nextSplit(leg.split(), amount)
                 : leg.split().minus(balance.refunded).share(amount);
+        balance.returnRest(leg.split(), usual, asked, level);
         return take(checkout, leg, balance, RefundShares.allocate(usual, balance.nextFunding(leg, amount), asked));
     }
 
     /** The same, for a lost refund that went to these sources alone. They have room for it. */
-    RefundShares takeFromSources(String checkout, Order.Leg leg, Funding sources, Allocation asked) {
+    RefundShares takeFromSources(
+            String checkout, Order.Leg leg, Funding sources, Allocation asked, FeatureLevel level) {
         LegBalance balance = find(checkout, leg.seller());
         Split usual = balance.nextSplit(leg.split(), sources.total());
+        balance.returnRest(leg.split(), usual, asked, level);
         return take(checkout, leg, balance, RefundShares.allocate(usual, sources, asked));
     }
 
@@ -60,13 +63,15 @@ public record Refundable(ShardHistory history) {
      * @param lost null if the gateway has no terms for it. All of it went to the card then
      */
     @Nullable
-    RefundShares takeAgain(String checkout, Order.Leg leg, long amount, @Nullable RefundShares lost) {
+    RefundShares takeAgain(
+            String checkout, Order.Leg leg, long amount, @Nullable RefundShares lost, FeatureLevel level) {
         LegBalance balance = find(checkout, leg.seller());
         Funding funding = lost == null ? Funding.NONE : balance.fitted(leg, lost.funding());
         if (!balance.hasRoomFor(leg, amount - funding.total(), funding)) {
             return null;
         }
         var shares = new RefundShares(balance.nextSplit(leg.split(), amount), funding, 0, null);
+        balance.returnRest(leg.split(), shares.split(), lost == null ? Allocation.USUAL : lost.asked(), level);
         if (lost != null
                 && !lost.equals(shares)
                 && (lost.isAllocated()

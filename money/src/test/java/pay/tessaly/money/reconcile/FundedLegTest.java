@@ -71,6 +71,14 @@ class FundedLegTest {
             chargeback 5000, allocate 1000 0 0, refund r 5000 | ''                                     | 0 0 0 -400 0 400 0 0
             chargeback 5000, allocate 1000 0 0, refund r 5000 | won 2000, won 3000                     | -5000 0 0 4099 501 400 0 0
             chargeback 2000, allocate 100 0 1900         | won 2000, chargeback 1000                   | -4000 -2000 -3000 7200 1000 800 0 0
+            chargeback 1500, chargeback 2500, allocate 0 0 1500 | won 2500                             | -3500 -2000 -3000 8200 1000 800 -1500 0
+            chargeback 1500, chargeback 2500, allocate 0 0 1500 | won 1500                             | -2500 -2000 -3000 5700 1000 800 0 0
+            chargeback 1500, chargeback 2500, allocate 0 0 1500 | won 4000                             | -5000 -2000 -3000 8200 1000 800 0 0
+            chargeback 1500, allocate 0 0 1500           | chargeback 2500, won 2500                   | -3500 -2000 -3000 8200 1000 800 -1500 0
+            chargeback 1500, allocate 0 0 1500           | chargeback 700, won 700                     | -3500 -2000 -3000 8200 1000 800 -1500 0
+            refund r 9800 0 0 0, refund s 200            | paid r, paid s                              | 0 0 0 0 0 0 0 0
+            refund r 9800 0 0 0, refund s 200 0 -1 0     | paid r, paid s                              | 0 0 0 -1000 1000 0 0 0
+            refund r 9800 0 0 0, refund s 200, paid s    | paid r, returned s                          | -100 -40 -60 -1600 1000 800 0 0
             refund r 2000, chargeback 2000, allocate 100 0 1900 | declined r, failed, won 2000         | 0 0 0 0 0 0 0 0
             """)
     void eachStoryLeavesTheseBalances(String first, String inAnyOrder, String balances) {
