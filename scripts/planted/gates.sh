@@ -5,8 +5,7 @@ plant read-unarchived gates replica/ProposalBatcher 'gate.forRead(reply)' reply
 plant forget-unarchived-saga gates leader/Watches 'unarchived.add(saga);' ''
 plant every-read-waits gates leader/Watches 'Gate.answer(reply, Answer.ok(saga::writeReply), unarchived.lastEntryOf(key));' \
   'reply.accept(Answer.ok(saga::writeReply));'
-plant capture-unarchived gates gateway/CallGate 'unarchivedOrders.put(checkout, entry);' ''
-plant call-unarchived gates gateway/CallGate 'if (gate.hasPassed(entry))' 'if (true)'
+plant call-unarchived gates gateway/CallGate 'gate.whenArchived(() ->' 'gate.whenArchived(0, () ->'
 plant void-spare-unarchived gates gateway/SpareHold 'gate().whenArchived(' 'gate().whenArchived(0, '
 plant post-unarchived gates leader/OutboxRelay 'gate().whenArchived(' 'gate().whenArchived(0, '
 plant notice-unarchived gates payouts/NoticeCourier 'gate.whenArchived(' 'gate.whenArchived(0, '
@@ -15,7 +14,7 @@ plant webhook-unarchived gates events/Delivery 'leader.gate().hasPassed(leader.g
 plant setting-unarchived gates upload/PlacementUploader 'if (hasSettings && !busy)' 'if (true)'
 plant split-unarchived gates split/Filler 'leader.gate().whenArchived(() -> router.write(shard, command, reply));' \
   'router.write(shard, command, reply);'
-plant split-unplaced gates upload/ShardUploader 'found.filter(this::hasShard).isPresent()' true
+plant split-unplaced gates upload/ShardUploader 'if (isPlaced())' 'if (true)'
 plant no-refusal-for-the-store store-outage upload/ArchiveGate 'isBehind() ? WRITE_REFUSED : null' null
 plant full-store-goes-unseen store-outage upload/Uplink 'log.probeIfIdle(probe);' ''
 plant backlog-has-no-cap long-outages upload/LogUploader 'heldBytes.get() >= maxHeldBytes' false
@@ -25,7 +24,7 @@ plant sweep-nothing retention control/ArchiveControl 'sweep(uplink);' ''
 plant leaders-circle-at-a-stop full-stop replica/LeadershipTransfer '!hasTriedUnwilling' true
 plant on-without-closing early-loss control/ArchiveControl 'well, Stage.CLOSING' 'well, Stage.CLOSED'
 plant restore-lacks-answer take-over upload/ArchiveGate 'hasPassed(restsOnEntry) || ' 'true || '
-plant restore-lacks-call take-over gateway/CallGate 'if (gate.hasPassed(entry))' 'if (true)'
+plant restore-lacks-call take-over gateway/CallGate 'gate.whenArchived(() ->' 'gate.whenArchived(0, () ->'
 plant restore-lacks-posted take-over leader/OutboxRelay 'gate().whenArchived(' 'gate().whenArchived(0, '
 plant count-before-the-base gates upload/ShardUploader 'base != null && reaches > archived' 'reaches > archived'
 plant count-out-of-order gates upload/LogUploader 'upload.isDone = true;' \

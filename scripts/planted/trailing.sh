@@ -5,7 +5,7 @@ plant cut-spans-leaders trailing control/Cutting 'return first.leadsTo(bookmark)
 plant cut-before-its-entries trailing upload/ArchiveGate 'bookmarks.add(applied,' 'bookmarks.add(NO_ENTRY,'
 plant cut-from-its-end trailing control/Cutting 'first.entry(), bookmark.entry()' 'bookmark.entry(), bookmark.entry()'
 plant sweep-a-cuts-bases trailing-stories control/Sweeper 'cuts.add(StoredCut.read(new Decoder(bytes)));' ''
-plant trailing-passes-for-complete trailing-stories restore/Source 'return newest.stage().isComplete();' 'return true;'
+plant trailing-passes-for-complete trailing-stories restore/Source 'cut.get(), newest, false' 'cut.get(), newest, true'
 plant gates-open-before-uploads-end trailing-stories placement/ArchiveSetting 'epoch + 1, Stage.OPENING' 'epoch + 1, Stage.OPEN'
 plant payout-before-the-record trailing-stories gateway/CallGate 'gate.whenRecorded(' 'gate.whenArchived('
 plant refund-taken-before-the-record trailing-stories shard/Intake 'archive.stage().isSwitchUnrecorded()' false

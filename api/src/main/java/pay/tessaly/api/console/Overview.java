@@ -11,6 +11,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.gather.ScatterGather;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -93,8 +94,14 @@ final class Overview {
 
     void gather(Books books, Consumer<byte[]> then) {
         scatterGather.ask(rates, _ -> {}, result -> {
+            Placement placement = reactor.view().newest();
             var view = new OverviewView(
-                    reactor.loop().wallMs(), reactor.view().newest(), result.answered(), result.answer(), books);
+                    reactor.loop().wallMs(),
+                    placement,
+                    reactor.view().archivedSettings().lastToShow(placement),
+                    result.answered(),
+                    result.answer(),
+                    books);
             then.accept(Json.object(view::write));
         });
     }

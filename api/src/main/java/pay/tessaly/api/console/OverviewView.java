@@ -17,7 +17,13 @@ import pay.tessaly.engine.metrics.Times;
 import pay.tessaly.engine.shard.Intake;
 
 /** The overview as JSON. Its readings come from {@link Rates}. */
-record OverviewView(long wallMs, Placement placement, List<String> answered, Readings readings, Overview.Books books) {
+record OverviewView(
+        long wallMs,
+        Placement placement,
+        Placement saved,
+        List<String> answered,
+        Readings readings,
+        Overview.Books books) {
     private static final String CHECKOUT = "/v1/checkouts/{id}";
     private static final Set<String> FAILED_CALLS = Set.of("error", "throttled", "no_answer", "rejected", "mismatch");
     private static final Set<String> BEHIND =
@@ -36,7 +42,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
         json.writePOJOProperty(
                 "paused",
                 Arrays.stream(Intake.values())
-                        .filter(kind -> kind.isPaused(placement))
+                        .filter(kind -> kind.isPaused(saved))
                         .map(Json::name)
                         .toList());
         object(json, "cluster", () -> cluster(json));
@@ -47,7 +53,7 @@ record OverviewView(long wallMs, Placement placement, List<String> answered, Rea
         Json.objects(json, "gateways", roster.all(), each -> {
             json.writeStringProperty("name", each.name()).writeStringProperty("state", Json.name(each.state()));
             Readings own = roster.count() == 1 ? readings : readings.withLabel("gateway", each.name());
-            new OverviewView(wallMs, placement, answered, own, books)
+            new OverviewView(wallMs, placement, saved, answered, own, books)
                     .gateway(json, roster.count() > 1 && own.total(Metric.GATEWAY_UNHEALTHY) > 0);
         });
         if (!readings.series(Metric.ARCHIVE_ON).isEmpty()) {

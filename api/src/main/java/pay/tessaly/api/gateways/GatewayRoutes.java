@@ -11,6 +11,7 @@ import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.SettingsRead;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -31,8 +32,8 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
     public List<Route> routes() {
         return List.of(
                 new Route("PUT", GATEWAY, Route.Access.ADMIN, this::put),
-                new Route("GET", GATEWAY, Route.Access.ADMIN, this::show),
-                new Route("GET", "/v1/gateways", Route.Access.ADMIN, this::list));
+                new Route("GET", GATEWAY, Route.Access.ADMIN, new SettingsRead(this::show)),
+                new Route("GET", "/v1/gateways", Route.Access.ADMIN, new SettingsRead(this::list)));
     }
 
     private void put(Exchange exchange) {

@@ -14,6 +14,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.archive.control.ArchiveControl;
 import pay.tessaly.cluster.archive.control.ArchiveStatus;
 import pay.tessaly.cluster.archive.control.StoreCheck;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
 import pay.tessaly.cluster.placement.Placement;
@@ -48,18 +49,18 @@ record ArchiveRoutes(ArchiveControl archive) {
         }
         boolean replaces = body.flag("replace");
         exchange.requireLevel(FeatureLevel.V0_5);
-        ArchiveSetting old = ArchiveSetting.of(exchange.placement());
+        ArchiveSetting upcoming = ArchiveMove.upcoming(exchange.placement());
+        ArchiveSetting old = upcoming != null ? upcoming : ArchiveSetting.of(exchange.placement());
         boolean waits = body.has("wait")
                 ? body.flag("wait")
                 : (old == null || !old.stage().trails());
         Predicate<Placement> isDone = placement -> !replaces && isAt(placement, url);
         if (isDone.test(exchange.placement())) {
-            if (body.has("wait")) {
-                new DirectoryWrites(exchange)
-                        .revise(ArchiveSetting.NAME, placement -> switched(placement, waits), () -> show(exchange));
-            } else {
-                show(exchange);
-            }
+            new DirectoryWrites(exchange)
+                    .revise(
+                            ArchiveSetting.NAME,
+                            placement -> body.has("wait") ? switched(placement, waits) : Map.of(),
+                            () -> show(exchange));
             return;
         }
         archive.open(
@@ -71,14 +72,14 @@ record ArchiveRoutes(ArchiveControl archive) {
                                     ArchiveSetting.NAME,
                                     placement -> isDone.test(placement)
                                             ? Map.of()
-                                            : Tiering.replacing(placement, archive.newEpoch(placement, url, waits)),
-                                    () -> leave(old, exchange));
+                                            : ArchiveMove.to(archive.newEpoch(placement, url, waits), placement),
+                                    () -> leave(exchange));
                 }));
     }
 
     /** It needs no store, since it is the way out while that is down. */
     private static Map<String, String> switched(Placement placement, boolean waits) {
-        ArchiveSetting setting = ArchiveSetting.of(placement);
+        ArchiveSetting setting = settled(placement);
         if (setting == null || waits != setting.stage().trails()) {
             return Map.of();
         }
@@ -91,10 +92,15 @@ record ArchiveRoutes(ArchiveControl archive) {
         return change(setting.switched());
     }
 
-    private void leave(@Nullable ArchiveSetting old, Exchange exchange) {
-        if (old != null) {
-            archive.abandon(old, exchange.placement(), exchange.reactor().loop().wallMs());
+    private static @Nullable ArchiveSetting settled(Placement placement) {
+        if (ArchiveMove.upcoming(placement) != null) {
+            throw Problem.unavailable("the uploads to the archive that was replaced are still ending");
         }
+        return ArchiveSetting.of(placement);
+    }
+
+    private void leave(Exchange exchange) {
+        archive.tellLeftStores();
         show(exchange);
     }
 
@@ -127,7 +133,7 @@ record ArchiveRoutes(ArchiveControl archive) {
                 .revise(
                         ArchiveSetting.NAME,
                         placement -> {
-                            ArchiveSetting setting = ArchiveSetting.of(placement);
+                            ArchiveSetting setting = settled(placement);
                             if (setting != null
                                     && (setting.stage().isComplete()
                                             || setting.stage().isSwitchUnrecorded())) {
@@ -177,7 +183,7 @@ record ArchiveRoutes(ArchiveControl archive) {
     }
 
     private static void show(@Nullable ArchiveStatus status, Placement placement, JsonBuffer json) {
-        Stage stage = status == null ? Stage.OFF : status.setting().stage();
+        Stage stage = status == null ? Stage.OFF : status.shownStage();
         json.writeStringProperty("state", Json.name(stage == Stage.CLOSED ? Stage.CLOSING : stage));
         if (status != null) {
             json.writeStringProperty("url", status.setting().url())

@@ -9,6 +9,7 @@ import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.SettingsRead;
 import pay.tessaly.api.backup.RestoredSettings;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
@@ -19,7 +20,7 @@ public final class IntakeRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(IntakeRoutes.class);
 
     public static final List<Route> ALL = List.of(
-            new Route("GET", "/v1/intake", Route.Access.READ, IntakeRoutes::show),
+            new Route("GET", "/v1/intake", Route.Access.READ, new SettingsRead(IntakeRoutes::show)),
             new Route("POST", "/v1/intake/{kind}/pause", Route.Access.ADMIN, exchange -> set(exchange, true)),
             new Route("POST", "/v1/intake/{kind}/resume", Route.Access.ADMIN, exchange -> set(exchange, false)));
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
 
 /**
@@ -18,6 +19,9 @@ import pay.tessaly.base.ShardHistory;
 public record EventPage(List<Event> events, long next, boolean more) implements Encodable {
     /** A ledger shard's history is mostly entries, and passing these takes a millisecond or two. */
     private static final int MAX_RECORDS = 20_000;
+
+    /** A scan that meets an evicted record starts again once that is fetched. Further on it ends its page instead, as the cache is small. */
+    private static final int MAX_RESCANNED_BYTES = 512 << 10;
 
     /** Null if no record starts at that position. */
     static @Nullable EventPage scan(ShardHistory history, long from, int limit) {
@@ -44,7 +48,17 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
         long[] next = {history.end()};
         int[] left = {MAX_RECORDS};
         boolean valid = history.scan(span.from(), item -> {
-            Event event = filter.apply(item);
+            Event event;
+            try {
+                event = filter.apply(item);
+            } catch (Evicted unfetched) {
+                if (item.position() - span.from() < MAX_RESCANNED_BYTES) {
+                    throw unfetched;
+                }
+
+                next[0] = item.position();
+                return false;
+            }
             if (left[0]-- == 0 || item.position() >= span.until() || (event != null && events.size() == limit)) {
                 next[0] = item.position();
                 return false;

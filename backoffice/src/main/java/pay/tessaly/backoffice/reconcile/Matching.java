@@ -58,7 +58,6 @@ final class Matching {
     private static final long STRAGGLE_AFTER_MS = 5000;
 
     private static final long ROUND_MS = 1000;
-    private static final int MAX_FINDINGS = 1000;
     private static final int STRAGGLERS_PER_TURN = 2000;
     private static final int NEW_STRAGGLERS_PER_ROUND = 30_000;
 
@@ -219,7 +218,7 @@ final class Matching {
 
     /** Findings leave with the next progress. While that is too large to save, the rows must still be ticked off. */
     private boolean hasRoomToJudge() {
-        return found.size() < MAX_FINDINGS || !canAdvance();
+        return found.size() < FindingLimit.in(history) || !canAdvance();
     }
 
     /** Whether a round goes on as soon as what it has proposed is applied and posted. */
@@ -252,7 +251,7 @@ final class Matching {
             // Any feed's row may then match a record.
             Arrays.fill(madeByMs, Arrays.stream(madeByMs).min().orElseThrow());
         }
-        for (Booked own : records.takeMadeBy(madeByMs, MAX_FINDINGS - found.size())) {
+        for (Booked own : records.takeMadeBy(madeByMs, FindingLimit.in(history) - found.size())) {
             found.add(new Difference(
                     Difference.Cause.MISSING_AT_GATEWAY,
                     null,
@@ -494,7 +493,7 @@ final class Matching {
 
     /** @param own all that the shard has on record under the row's reference, for any of its saga's steps */
     private boolean report(WaitingRows.Straggler straggler, @Nullable OperationRef ref, List<Booked> own) {
-        if (found.size() >= MAX_FINDINGS || (straggler.historyEnd > records.scanned() && awaitsScan())) {
+        if (found.size() >= FindingLimit.in(history) || (straggler.historyEnd > records.scanned() && awaitsScan())) {
             leaveOpen(straggler);
             return false;
         }

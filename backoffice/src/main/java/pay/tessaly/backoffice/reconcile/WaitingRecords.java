@@ -14,6 +14,7 @@ import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.reconcile.Booked;
+import pay.tessaly.money.saga.Stored;
 
 /** Scans a shard's history for the operations that it has made, and keeps those that have yet to meet their row. */
 final class WaitingRecords {
@@ -187,18 +188,18 @@ final class WaitingRecords {
         for (int left = in.count(); left > 0; left--) {
             long key = in.number();
             long position = scanned - in.number();
-            if (keys.books().ownership().isWhole() || mayBeOwn(position)) {
+            if (keys.books().ownership().isWhole() || isOwn(history.read(position))) {
                 positionByKey.put(key, position);
             }
         }
     }
 
-    private boolean mayBeOwn(long position) {
-        try {
-            return Booked.allOf(history.read(position)).stream().allMatch(this::isOwn);
-        } catch (Evicted _) {
-            return true;
-        }
+    /** The value of a checkout's record may be evicted, and its key tells as much. */
+    private boolean isOwn(ShardHistory.Item record) {
+        return switch (record.kind()) {
+            case Stored.CHECKOUT, Stored.ENDED_LEG -> keys.books().ownership().owns(Stored.idIn(record.key()));
+            default -> Booked.allOf(record).stream().allMatch(this::isOwn);
+        };
     }
 
     /** Writes what a parent has saved as its child's. Of the records that wait, it keeps those that the child has. */

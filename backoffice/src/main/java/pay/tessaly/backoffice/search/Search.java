@@ -30,6 +30,9 @@ final class Search {
     private static final int MAX_RECORDS = 512;
     private static final int MAX_RECALLED = 4 * MAX_RECORDS;
 
+    /** Their pages must all be in the cache at once. */
+    private static final int MAX_EVICTED_RECORDS = 100;
+
     /** Unpacking more would hold the reactor for longer than that. */
     private static final int MAX_OPEN_CHECKOUTS = 5000;
 
@@ -61,6 +64,7 @@ final class Search {
     private final StoredRuns stored;
     private int runs;
     private int records;
+    private int evictedRecords;
 
     /** All from here up has been looked at. */
     private long next;
@@ -153,11 +157,14 @@ final class Search {
         if (position >= next) {
             return true;
         }
-        if (hits.size() + unfetched.size() >= query.limit() || ++records > MAX_RECORDS) {
+        if (hits.size() + unfetched.size() >= query.limit()
+                || ++records > MAX_RECORDS
+                || evictedRecords >= MAX_EVICTED_RECORDS) {
             return false;
         }
         next = position;
         ShardHistory.Item item = history.read(position);
+        evictedRecords += item.local() == null ? 1 : 0;
         try {
             Encodable subject = isLatest(item) ? requireNonNull(Term.subjectOf(item)) : null;
             if (subject != null && term.isIn(subject)) {

@@ -16,13 +16,13 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements.Row;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.ReconciledSagas;
@@ -45,7 +45,7 @@ class MatchingBacklogTest {
     private static final int MAX_WAITING = 135_000;
     private static final int MAX_COMMAND_BYTES = 1 << 20;
 
-    private final ShardHistory history = new ListHistory();
+    private final EnclosingHistory history = new EnclosingHistory(new ListHistory());
     private final ReconciledSagas<Orchestrator> checkouts = ReconciledSagas.ofCheckouts(history);
     private final Orchestrator shard = checkouts.sagas();
     private final Reconciliation state = checkouts.reconciliation();
@@ -57,6 +57,7 @@ class MatchingBacklogTest {
     private UnaryOperator<String> idInFeed = UnaryOperator.identity();
     private int mostUncommitted;
     private int mostOwed;
+    private int mostFindings;
     private int orders;
     private int operations;
     private long nowMs = 1_000_000;
@@ -150,6 +151,17 @@ class MatchingBacklogTest {
         passUntil(() -> state.breaks().openCount() == 2 * operations);
 
         assertThat(state.matched()).isZero();
+    }
+
+    /** The cache keeps about 500 pages. */
+    @Test
+    void findingsThatMayNeedEvictedCheckoutsCommitAFewAtATime() {
+        upgrade(FeatureLevel.V0_5);
+        history.setEncloses(true);
+        idInFeed = id -> id + "x";
+        sell(20, false);
+        passUntil(() -> state.breaks().openCount() == 2 * operations);
+        assertThat(mostFindings).isBetween(1, 250);
     }
 
     /** A checkout shard refuses work once its outbox has 20,000 entries. */
@@ -284,6 +296,7 @@ class MatchingBacklogTest {
                 work();
             }
             if (matching.canAdvance()) {
+                mostFindings = Math.max(mostFindings, matching.findings().size());
                 uncommitted.add(matching.advance(nowMs));
             }
             commit();

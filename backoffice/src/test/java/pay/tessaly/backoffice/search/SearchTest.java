@@ -80,4 +80,21 @@ class SearchTest {
         assertThat(shard.ask(shopper("u"), SearchQuery.FROM_THE_TOP, 1).isComplete())
                 .isTrue();
     }
+
+    @Test
+    void aPageNeedsNoMoreEvictedCheckoutsThanTheCacheKeeps() {
+        EvictedHistory history = new EvictedHistory();
+        IndexedShard shard = new IndexedShard(history, 100 * EvictedHistory.RECORD_BYTES);
+        IntStream.range(0, 400).forEach(number -> shard.sell("c" + number, "guest"));
+        shard.index();
+        history.evict();
+        int found = 0;
+        for (long before = Long.MAX_VALUE; before != Hits.END; ) {
+            long from = before;
+            Hits page = EvictedHistory.served(() -> shard.ask(shopper("guest"), from, 1000));
+            found += page.hits().size();
+            before = page.next();
+        }
+        assertThat(found).isEqualTo(400);
+    }
 }

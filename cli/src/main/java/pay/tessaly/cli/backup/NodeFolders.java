@@ -1,7 +1,10 @@
 package pay.tessaly.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,8 +34,10 @@ final class NodeFolders {
     private final long clusterId = new SecureRandom().nextLong(1, Long.MAX_VALUE >> 12);
 
     /** @param addresses the new nodes by name; if there are none, the old nodes' names and addresses are used */
-    NodeFolders(Path folder, Map<String, String> addresses) {
-        this.folder = folder.toAbsolutePath().normalize();
+    NodeFolders(Path folder, Map<String, String> addresses) throws IOException {
+        this.folder = Files.exists(folder)
+                ? folder.toRealPath()
+                : folder.toAbsolutePath().normalize();
         this.addresses = addresses;
     }
 
@@ -49,6 +54,29 @@ final class NodeFolders {
     void check(Placement old) throws IOException {
         requireFree();
         var _ = new Refounding(old, clusterId, members(old), Map.of());
+        if (members(old).stream().map(Member::address).distinct().count()
+                < members(old).size()) {
+            throw CommandFailure.misuse("two nodes have the same address");
+        }
+        if (Files.isSymbolicLink(folder)) {
+            throw new CommandFailure(folder + " is a link to nothing");
+        }
+        if (Files.exists(folder)) {
+            requireReplaceable();
+        }
+    }
+
+    /** Nothing can be renamed onto a mount point, or into one. */
+    private void requireReplaceable() throws IOException {
+        Path probe = Files.createTempDirectory(requireNonNull(folder.getParent()), ".probe");
+        try {
+            Files.delete(Files.move(probe, folder.resolve(probe.getFileName()), StandardCopyOption.ATOMIC_MOVE));
+        } catch (AtomicMoveNotSupportedException mounted) {
+            throw new CommandFailure(
+                    folder + " is a mount point, and can't be replaced; name a new folder inside it", mounted);
+        } finally {
+            Files.deleteIfExists(probe);
+        }
     }
 
     /** @param draft where they are made, to be renamed at the end, so that no node is ever started from half of a restore */

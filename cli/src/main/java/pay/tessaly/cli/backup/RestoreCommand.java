@@ -51,6 +51,12 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Which cluster, if several keep their archives there.")
     private @Nullable String cluster;
 
+    @Option(
+            names = "--accept-data-loss",
+            description =
+                    "Restore an archive whose newest objects are gone for good. It then needs a backup's recovery.")
+    private boolean acceptsLoss;
+
     @Override
     public Integer call() throws IOException {
         try {
@@ -78,12 +84,11 @@ public final class RestoreCommand implements Callable<Integer> {
     }
 
     private void fromArchive(String url, NodeFolders folders) throws IOException {
-        RestoreFromArchive.Restored restored = new RestoreFromArchive(url, cluster, folders).restore(takesOver);
+        RestoreFromArchive.Restored restored =
+                new RestoreFromArchive(url, cluster, acceptsLoss, folders).restore(takesOver);
         Placement placement = restored.placement();
         if (restored.lacksAfter() != null) {
-            System.out.printf(
-                    "The cluster didn't wait for this archive, which may lack what came after %s.%n",
-                    restored.lacksAfter());
+            System.out.printf("This archive isn't complete, and may lack what came after %s.%n", restored.lacksAfter());
             if (takesOver) {
                 explainRecovery(placement, restored.lacksAfter());
                 System.out.println(

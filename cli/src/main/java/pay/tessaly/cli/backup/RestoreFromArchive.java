@@ -16,6 +16,7 @@ import pay.tessaly.cluster.io.Archives;
 import pay.tessaly.cluster.objects.ArchiveKey;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.restore.RestoreException;
 import pay.tessaly.node.restore.ArchiveRestore;
 
 /** Makes the data folders of a new cluster from an archive. What it has fetched stays in a cache beside them until a take-over. */
@@ -28,12 +29,15 @@ final class RestoreFromArchive {
     private final Path cache;
     private final ArchiveRestore archive;
 
-    RestoreFromArchive(String url, @Nullable String cluster, NodeFolders folders) {
+    RestoreFromArchive(String url, @Nullable String cluster, boolean acceptsLoss, NodeFolders folders) {
         this.url = url;
         this.folders = folders;
         cache = folders.beside(".cache");
         var archives = new Archives(ArchiveKey.fromEnvironment(RestoreFromArchive::secret), Path.of(""));
         archive = new ArchiveRestore(archives.apply(url), url, cluster, new RealForeground());
+        if (acceptsLoss) {
+            archive.acceptLoss();
+        }
     }
 
     private static String secret(String variable) {
@@ -63,6 +67,16 @@ final class RestoreFromArchive {
                 Folders.delete(cache);
             }
             return new Restored(restored, copy.source().isComplete() ? null : Instant.ofEpochMilli(copy.endMs()));
+        } catch (RestoreException failure) {
+            if (!failure.isIncomplete()
+                    || failure.isUnsteady()
+                    || !archive.source().isComplete()) {
+                throw failure;
+            }
+            throw new CommandFailure(
+                    failure.getMessage()
+                            + ". If its newest objects are gone for good, --accept-data-loss may restore the rest",
+                    failure);
         } catch (CorruptException damage) {
             throw new CommandFailure(damage.getMessage() + "; delete " + cache + ", and try again", damage);
         }

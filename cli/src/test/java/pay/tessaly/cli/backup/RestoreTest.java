@@ -66,6 +66,14 @@ class RestoreTest {
         assertThat(folder.resolve("restored")).doesNotExist();
     }
 
+    @Test
+    void aLinkToAnEmptyFolderIsFilled() throws IOException {
+        Path volume = Files.createDirectory(folder.resolve("volume"));
+        Files.createSymbolicLink(folder.resolve("restored"), volume);
+        restore();
+        assertThat(volume).isNotEmptyDirectory();
+    }
+
     private void restore() throws IOException {
         new Restore(folder.resolve("latest")).into(new NodeFolders(folder.resolve("restored"), Map.of()));
     }

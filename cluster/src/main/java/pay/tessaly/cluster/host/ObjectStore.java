@@ -20,6 +20,9 @@ public interface ObjectStore {
     String IGNORES_CONDITIONS =
             "the store ignores conditional writes (If-None-Match), so two restores could both be promoted; use one that honours them";
 
+    /** From this size on, a transfer may be late only because the link is slow. */
+    int LARGE_BYTES = 32 << 10;
+
     /** Replaces any object of that name. */
     CompletableFuture<Void> put(String name, byte[] content);
 
@@ -45,6 +48,9 @@ public interface ObjectStore {
 
     /** Succeeds also if there is no such object. */
     CompletableFuture<Void> delete(String name);
+
+    /** For a new archive: what was written here before may be gone, and that is no longer a sign of a fault. */
+    default void startAfresh() {}
 
     /** Hands the outcome to a loop. The future's own methods would swallow an exception that must stop the node. */
     static <T> void then(

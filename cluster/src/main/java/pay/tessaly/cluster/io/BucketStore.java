@@ -3,37 +3,30 @@ package pay.tessaly.cluster.io;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.ObjectStore;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.http.apache5.ProxyConfiguration;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
-/**
- * Objects in an S3-compatible bucket. It calls only the endpoint that it is given: the SDK's searches for credentials, a region,
- * profiles and proxies are all left out, and with them its calls to a metadata service.
- */
+/** Objects in an S3-compatible bucket. A status of 200 proves nothing by itself, since a proxy may answer in the bucket's place. */
 public final class BucketStore implements ObjectStore {
     public static final String KEY_ID_VARIABLE = "TPAY_S3_ACCESS_KEY_ID";
     public static final String SECRET_VARIABLE = "TPAY_S3_SECRET_ACCESS_KEY";
@@ -44,45 +37,79 @@ public final class BucketStore implements ObjectStore {
     /** It only frees a thread. A caller repeats a late call much sooner. */
     private static final Duration SILENCE = Duration.ofSeconds(10);
 
-    private static final Duration LONGEST_CALL = Duration.ofMinutes(2);
+    private static final Duration LONGEST_TRANSFER = Duration.ofHours(2);
+
+    /** A large upload is given as long as it takes at this rate. Buffers on the way hide its progress, so it may be silent all that time. */
+    private static final int LEAST_BYTES_PER_S = 4000;
+
+    private static final int NOT_FOUND = 404;
     private static final int FORBIDDEN = 403;
     private static final int PRECONDITION_FAILED = 412;
 
+    private record Read(String name, @Nullable String range) {}
+
     private final BucketAddress address;
-    private final Map<String, String> environment;
+    private final BucketClient client;
+    private final BucketClient uploadClient;
     private final StoreThreads threads = new StoreThreads(CONNECTIONS);
     private final StoreThreads rangeThreads = new StoreThreads(CONNECTIONS);
-    private @Nullable S3Client client;
+    private final StoreThreads uploadThreads = new StoreThreads(CONNECTIONS);
+
+    /** The reads that wait for a thread, and the large ones whose bytes are arriving. A repeat could only slow these down, so it joins them. */
+    private final Map<Read, CompletableFuture<Optional<byte[]>>> joinable = new ConcurrentHashMap<>();
 
     /** @throws IllegalArgumentException if it isn't a bucket's address */
     public BucketStore(String url, Map<String, String> environment) {
         address = BucketAddress.parse(url);
-        this.environment = environment;
+        client = new BucketClient(address, environment, 2 * CONNECTIONS, SILENCE);
+        uploadClient = new BucketClient(address, environment, CONNECTIONS, LONGEST_TRANSFER);
     }
 
     @Override
     public CompletableFuture<Void> put(String name, byte[] content) {
-        return call(
-                        "write",
-                        name,
-                        s3 -> s3.putObject(put -> put.bucket(address.bucket()).key(keyOf(name)), bodyOf(content)))
-                .thenAccept(_ -> {});
+        return write(name, content, null).thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<Boolean> putIfAbsent(String name, byte[] content) {
-        return call("write", name, s3 -> {
+        return write(name, content, "*");
+    }
+
+    private CompletableFuture<Boolean> write(String name, byte[] content, @Nullable String ifNoneMatch) {
+        boolean isLarge = content.length >= LARGE_BYTES;
+        Duration limit = SILENCE.multipliedBy(2).plusSeconds(content.length / LEAST_BYTES_PER_S);
+        return call(isLarge ? uploadThreads : threads, isLarge ? uploadClient : client, "write", name, s3 -> {
             try {
-                s3.putObject(
-                        put -> put.bucket(address.bucket()).key(keyOf(name)).ifNoneMatch("*"), bodyOf(content));
+                String tag = s3.putObject(
+                                put -> put.bucket(address.bucket())
+                                        .key(keyOf(name))
+                                        .ifNoneMatch(ifNoneMatch)
+                                        .overrideConfiguration(call -> call.apiCallTimeout(limit)),
+                                bodyOf(content))
+                        .eTag();
+                requireStored(s3, name, content, tag);
                 return true;
             } catch (S3Exception refusal) {
-                if (refusal.statusCode() != PRECONDITION_FAILED) {
+                if (ifNoneMatch == null || refusal.statusCode() != PRECONDITION_FAILED) {
                     throw refusal;
                 }
                 return false;
             }
         });
+    }
+
+    /** Most buckets answer a write with its digest. One that encrypts under a key of its own doesn't, and must show the object instead. */
+    private void requireStored(S3Client s3, String name, byte[] content, @Nullable String tag) {
+        if (tag != null && tag.contains(HexFormat.of().formatHex(Md5Utils.computeMD5Hash(content)))) {
+            return;
+        }
+        var listing = s3.listObjectsV2(list -> list.bucket(address.bucket())
+                .prefix(keyOf(name))
+                .maxKeys(1)
+                .overrideConfiguration(call -> call.apiCallTimeout(SILENCE)));
+        if (listing.contents().stream().noneMatch(object -> object.key().equals(keyOf(name)))) {
+            throw SdkClientException.create("it answered as if it had stored the object, but doesn't list it");
+        }
     }
 
     /** {@code fromBytes} would copy it. */
@@ -102,15 +129,42 @@ public final class BucketStore implements ObjectStore {
     }
 
     private CompletableFuture<Optional<byte[]>> read(StoreThreads readers, String name, @Nullable String range) {
-        return call(readers, "read", name, s3 -> {
-            try {
-                return Optional.of(s3.getObjectAsBytes(get ->
-                                get.bucket(address.bucket()).key(keyOf(name)).range(range))
-                        .asByteArrayUnsafe());
-            } catch (NoSuchKeyException _) {
-                return Optional.empty();
-            }
-        });
+        Read read = new Read(name, range);
+        CompletableFuture<Optional<byte[]>> outcome = new CompletableFuture<>();
+        var underWay = joinable.putIfAbsent(read, outcome);
+        if (underWay != null) {
+            return underWay.copy();
+        }
+        var _ = call(readers, client, "read", name, s3 -> fetch(s3, read, outcome))
+                .whenComplete((found, failure) -> {
+                    joinable.remove(read, outcome);
+                    if (failure == null) {
+                        outcome.complete(found);
+                    } else {
+                        outcome.completeExceptionally(failure);
+                    }
+                });
+        return outcome.copy();
+    }
+
+    private Optional<byte[]> fetch(S3Client s3, Read read, CompletableFuture<Optional<byte[]>> outcome) {
+        joinable.remove(read, outcome);
+        try {
+            return Optional.of(s3.getObject(
+                    get -> get.bucket(address.bucket())
+                            .key(keyOf(read.name))
+                            .range(read.range)
+                            .overrideConfiguration(call ->
+                                    call.apiCallTimeout(LONGEST_TRANSFER).putHeader("Cache-Control", "no-cache")),
+                    (head, body) -> {
+                        if (head.contentLength() == null || head.contentLength() >= LARGE_BYTES) {
+                            var _ = joinable.putIfAbsent(read, outcome);
+                        }
+                        return body.readAllBytes();
+                    }));
+        } catch (NoSuchKeyException _) {
+            return Optional.empty();
+        }
     }
 
     @Override
@@ -125,9 +179,7 @@ public final class BucketStore implements ObjectStore {
                                 .delimiter("/")
                                 .startAfter(after.isEmpty() ? null : prefix + after))
                         .stream()
-                        .flatMap(page -> Stream.concat(
-                                page.contents().stream().map(S3Object::key),
-                                page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                        .flatMap(BucketStore::keysOn)
                         .filter(key -> key.startsWith(prefix))
                         .map(key -> key.substring(prefix.length()).split("/", 2)[0])
                         .filter(name -> name.compareTo(after) > 0)
@@ -136,13 +188,29 @@ public final class BucketStore implements ObjectStore {
                         .toList());
     }
 
+    /** The SDK reads any other page, or none, as a listing with no keys. */
+    private static Stream<String> keysOn(ListObjectsV2Response page) {
+        if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
+            throw SdkClientException.create("its answer isn't a whole listing");
+        }
+        return Stream.concat(
+                page.contents().stream().map(S3Object::key),
+                page.commonPrefixes().stream().map(CommonPrefix::prefix));
+    }
+
     @Override
     public CompletableFuture<Void> delete(String name) {
-        return call(
-                        "delete",
-                        name,
-                        s3 -> s3.deleteObject(
-                                delete -> delete.bucket(address.bucket()).key(keyOf(name))))
+        return call("delete", name, s3 -> {
+                    try {
+                        s3.deleteObject(
+                                delete -> delete.bucket(address.bucket()).key(keyOf(name)));
+                    } catch (S3Exception refusal) {
+                        if (refusal.statusCode() != NOT_FOUND || refusal instanceof NoSuchBucketException) {
+                            throw refusal;
+                        }
+                    }
+                    return name;
+                })
                 .thenAccept(_ -> {});
     }
 
@@ -151,16 +219,16 @@ public final class BucketStore implements ObjectStore {
     }
 
     private <T> CompletableFuture<T> call(String verb, String name, Function<S3Client, T> request) {
-        return call(threads, verb, name, request);
+        return call(threads, client, verb, name, request);
     }
 
     /** Whatever an answer makes the SDK throw is the store's fault, and mustn't stop the node. */
     private <T> CompletableFuture<T> call(
-            StoreThreads callers, String verb, String name, Function<S3Client, T> request) {
+            StoreThreads callers, BucketClient through, String verb, String name, Function<S3Client, T> request) {
         return callers.call(
                 verb + " s3://" + address.bucket() + '/' + keyOf(name) + " at " + address.endpoint(), () -> {
                     try {
-                        return request.apply(client());
+                        return request.apply(through.get());
                     } catch (AwsServiceException refusal) {
                         throw new IOException(describe(refusal), refusal);
                     } catch (RuntimeException failure) {
@@ -178,46 +246,5 @@ public final class BucketStore implements ObjectStore {
                 + (refusal.statusCode() == FORBIDDEN
                         ? "; check " + VARIABLES + ", the region, and that the key may get, put, list and delete there"
                         : "");
-    }
-
-    /** It takes about a second to load, so the first call makes it, and no reactor does. */
-    private synchronized S3Client client() throws IOException {
-        if (client == null) {
-            var credentials = AwsBasicCredentials.create(variable(KEY_ID_VARIABLE), variable(SECRET_VARIABLE));
-            client = S3Client.builder()
-                    .endpointOverride(address.endpoint())
-                    .forcePathStyle(true)
-                    .region(Region.of(address.region()))
-                    .credentialsProvider(StaticCredentialsProvider.create(credentials))
-                    .defaultsMode(DefaultsMode.STANDARD)
-                    .dualstackEnabled(false)
-                    .fipsEnabled(false)
-                    .overrideConfiguration(all -> all.defaultProfileFile(
-                                    ProfileFile.aggregator().build())
-                            .retryStrategy(AwsRetryStrategy.doNotRetry())
-                            .apiCallTimeout(LONGEST_CALL))
-                    // Some stores keep the chunks' framing as content. Each object has its own authentication.
-                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                    .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                    .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-                    .httpClientBuilder(Apache5HttpClient.builder()
-                            .maxConnections(2 * CONNECTIONS)
-                            .socketTimeout(SILENCE)
-                            .expectContinueEnabled(false)
-                            .proxyConfiguration(ProxyConfiguration.builder()
-                                    .useEnvironmentVariableValues(false)
-                                    .useSystemPropertyValues(false)
-                                    .build()))
-                    .build();
-        }
-        return client;
-    }
-
-    private String variable(String name) throws IOException {
-        String value = environment.getOrDefault(name, "").strip();
-        if (value.isEmpty()) {
-            throw new IOException(name + " isn't set");
-        }
-        return value;
     }
 }

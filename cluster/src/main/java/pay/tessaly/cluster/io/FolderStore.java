@@ -33,12 +33,23 @@ public final class FolderStore implements ObjectStore {
     /** The JDK copies through a native buffer of the transfer's size, and keeps that buffer for the thread. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
+    /** Opens a file or a folder for reading. */
+    interface Opener {
+        FileChannel open(Path path) throws IOException;
+    }
+
     private final Path root;
+    private final Opener opener;
     private final Set<Path> durableFolders = ConcurrentHashMap.newKeySet();
     private final StoreThreads threads = new StoreThreads(THREADS);
     private final StoreThreads rangeThreads = new StoreThreads(THREADS);
 
     public FolderStore(Path folder) {
+        this(folder, FileChannel::open);
+    }
+
+    FolderStore(Path folder, Opener opener) {
+        this.opener = opener;
         root = folder.toAbsolutePath().normalize();
         durableFolders.add(root);
     }
@@ -65,36 +76,66 @@ public final class FolderStore implements ObjectStore {
     }
 
     private CompletableFuture<Optional<byte[]>> read(StoreThreads readers, String name, int from, int length) {
-        return call(readers, "read", name, () -> {
-            try (FileChannel file = FileChannel.open(root.resolve(name))) {
-                ByteBuffer content = ByteBuffer.allocate(Math.clamp(file.size() - from, 0, length));
-                file.position(from);
-                while (content.position() < content.capacity()) {
-                    if (file.read(nextPart(content)) < 0) {
-                        throw new IOException("it shrank while it was read");
-                    }
+        return call(readers, "read", name, () -> unlessAbsent(name, () -> read(root.resolve(name), from, length)));
+    }
+
+    private byte[] read(Path path, int from, int length) throws IOException {
+        try (FileChannel file = opener.open(path)) {
+            ByteBuffer content = ByteBuffer.allocate(Math.clamp(file.size() - from, 0, length));
+            file.position(from);
+            while (content.position() < content.capacity()) {
+                if (file.read(nextPart(content)) < 0) {
+                    throw new IOException("it shrank while it was read");
                 }
-                return Optional.of(content.array());
+            }
+            return content.array();
+        }
+    }
+
+    /**
+     * A network file system remembers that a name was missing, and NFS does so for up to a minute. Opening a folder makes it ask the
+     * server about that folder's names again. So a name counts as absent only after each folder above it was opened.
+     */
+    private <T> Optional<T> unlessAbsent(String name, StoreThreads.Io<T> reading) throws IOException {
+        try {
+            return Optional.of(reading.run());
+        } catch (NoSuchFileException _) {
+            try {
+                Path folder = root;
+                for (Path part : Path.of(name)) {
+                    opener.open(folder).close();
+                    folder = folder.resolve(part);
+                }
+                return Optional.of(reading.run());
             } catch (NoSuchFileException _) {
                 requireRoot();
                 return Optional.empty();
             }
-        });
+        }
     }
 
     @Override
     public CompletableFuture<List<String>> list(String folder, String after) {
-        return call("list", folder, () -> {
-            try (Stream<Path> children = Files.list(root.resolve(folder))) {
-                return children.map(child -> String.valueOf(child.getFileName()))
-                        .filter(child -> !child.startsWith(".") && child.compareTo(after) > 0)
-                        .sorted()
-                        .toList();
-            } catch (NoSuchFileException _) {
-                requireRoot();
-                return List.of();
-            }
-        });
+        return call(
+                "list",
+                folder,
+                () -> unlessAbsent(folder, () -> namesIn(root.resolve(folder), after))
+                        .orElse(List.of()));
+    }
+
+    private static List<String> namesIn(Path folder, String after) throws IOException {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.map(child -> String.valueOf(child.getFileName()))
+                    .filter(child -> !child.startsWith(".") && child.compareTo(after) > 0)
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Until then a folder that has vanished is never made again, or uploads would go into the mount point of a lost volume. */
+    @Override
+    public void startAfresh() {
+        durableFolders.retainAll(Set.of(root));
     }
 
     @Override

@@ -61,6 +61,11 @@ public final class EncryptedStore implements ObjectStore {
         return store.delete(name);
     }
 
+    @Override
+    public void startAfresh() {
+        store.startAfresh();
+    }
+
     private CompletableFuture<byte[]> wrap(String name, byte[] content) {
         return CompletableFuture.supplyAsync(() -> Envelope.wrap(key, name, content), workers);
     }

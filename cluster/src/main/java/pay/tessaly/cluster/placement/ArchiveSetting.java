@@ -25,7 +25,7 @@ public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segment
         CLOSED,
         /** A stored placement says so. */
         ON,
-        /** It is told to stop waiting. Uploads end before the gates open, so that the last epoch stays whole. */
+        /** It is told to stop waiting, or is replaced. Uploads end before the gates open, so that the last epoch stays whole. */
         OPENING,
         /** The store may still pass for complete, so refunds and payouts wait. A restore could pay a pending one again. */
         OPEN,
@@ -72,7 +72,11 @@ public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segment
 
     /** Like {@link #of}, even if it is off. */
     public static @Nullable ArchiveSetting latest(Placement placement) {
-        String value = placement.settings().get(NAME);
+        return under(NAME, placement);
+    }
+
+    static @Nullable ArchiveSetting under(String name, Placement placement) {
+        String value = placement.settings().get(name);
         ArchiveSetting setting = value == null ? null : parse(value);
         return setting != null && setting.clusterId == placement.clusterId() ? setting : null;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The settings by which old history leaves the local disks, and is found again. Since V0_5. Their names start with the archive's, so that they are revised with it. */
 public final class Tiering {
@@ -18,6 +19,15 @@ public final class Tiering {
 
     /** One cluster's archive in one store. */
     public record Store(long clusterId, String url) {
+        static Stream<Store> allUnder(String setting, Placement placement) {
+            return placement
+                    .settings()
+                    .getOrDefault(setting, "")
+                    .lines()
+                    .map(line -> line.split(" ", 2))
+                    .map(words -> new Store(Long.parseLong(words[0]), words[1]));
+        }
+
         public String value() {
             return clusterId + " " + url;
         }
@@ -42,12 +52,7 @@ public final class Tiering {
             stores.add(new Store(archive.clusterId(), archive.url()));
         }
         if (archive == null || !archive.stage().protects()) {
-            placement
-                    .settings()
-                    .getOrDefault(EARLIER_STORES, "")
-                    .lines()
-                    .map(line -> line.split(" ", 2))
-                    .forEach(words -> stores.add(new Store(Long.parseLong(words[0]), words[1])));
+            Store.allUnder(EARLIER_STORES, placement).forEach(stores::add);
         }
         return List.copyOf(stores);
     }

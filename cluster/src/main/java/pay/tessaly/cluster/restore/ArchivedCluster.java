@@ -3,13 +3,16 @@ package pay.tessaly.cluster.restore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
@@ -40,10 +43,10 @@ public final class ArchivedCluster {
 
     /** In its newest epoch. Empty if it has stored no placement yet. */
     static Optional<ArchivedCluster> find(BlockingStore store, Names names) {
-        return epochsOf(store, names).findFirst();
+        return epochsOf(store, names).filter(ArchivedCluster::hasPlacement).findFirst();
     }
 
-    /** Those that have a placement by now, newest first. */
+    /** Those of which the store has anything by now, newest first. */
     List<ArchivedCluster> epochs() {
         return epochsOf(store, names).toList();
     }
@@ -51,9 +54,15 @@ public final class ArchivedCluster {
     private static Stream<ArchivedCluster> epochsOf(BlockingStore store, Names names) {
         return Names.numbersIn(store.list(names.epochs())).reversed().stream()
                 .map(names::epoch)
-                .filter(epoch ->
-                        !Names.numbersIn(store.list(epoch.placements())).isEmpty())
                 .map(epoch -> new ArchivedCluster(store, names, epoch));
+    }
+
+    boolean hasPlacement() {
+        return !Names.numbersIn(store.list(epoch.placements())).isEmpty();
+    }
+
+    boolean isOnElsewhere() {
+        return store.find(epoch.elsewhere(), Mark::read).isPresent();
     }
 
     public Names names() {
@@ -127,6 +136,25 @@ public final class ArchivedCluster {
         return store.findAll(last, LogObject::read).stream().flatMap(Optional::stream);
     }
 
+    /** What each node has noted as stored, apart from its log. */
+    Stream<LogObject> heads() {
+        List<String> heads = Names.numbersIn(store.list(epoch.heads())).stream()
+                .map(epoch::head)
+                .toList();
+        return store.findAll(heads, LogObject::read).stream().flatMap(Optional::stream);
+    }
+
+    /** Whether one is missing before this object, of those that were still under way when the log's last was made. */
+    boolean hasHoleBefore(LogObject.Name object, long last) {
+        long sure = store.find(new LogObject.Name(object.run(), last).in(epoch), LogObject::read)
+                .map(LogObject::stored)
+                .orElse(last);
+        List<String> unsure = LongStream.range(sure, Math.min(last, object.number()))
+                .mapToObj(number -> new LogObject.Name(object.run(), number).in(epoch))
+                .toList();
+        return store.findAll(unsure, LogObject::read).contains(Optional.empty());
+    }
+
     /** Gives the segments that cover a stretch of a shard's history, in order. The first may start earlier. */
     void readHistory(int shard, long from, long upTo, Consumer<Segment> sink) {
         readHistory(names, shard, from, upTo, sink);
@@ -141,6 +169,7 @@ public final class ArchivedCluster {
         }
         ArrayDeque<CompletableFuture<Optional<Segment>>> ahead = new ArrayDeque<>();
         ArrayDeque<Segment.Name> unasked = new ArrayDeque<>(segments);
+        long given = from;
         for (Segment.Name name : segments) {
             while (!unasked.isEmpty()
                     && ahead.size() < MAX_SEGMENTS_AHEAD
@@ -151,10 +180,11 @@ public final class ArchivedCluster {
             if (segment.isInherited()) {
                 Names predecessor =
                         new Names(store.get(owner.predecessor(), Mark::read).by());
-                readHistory(predecessor, shard, Math.max(from, name.from()), Math.min(upTo, name.to()), sink);
+                readHistory(predecessor, shard, given, Math.min(upTo, name.to()), sink);
             } else {
                 sink.accept(segment);
             }
+            given = name.to();
         }
     }
 
@@ -167,13 +197,23 @@ public final class ArchivedCluster {
                 .orElse(ShardFiles.START);
     }
 
+    /** An inherited segment spans many. A cluster that has since written its own doesn't need it, so the shortest is taken. */
     private List<Segment.Name> unbrokenSegments(Names owner, int shard, long from, long upTo) {
+        ArrayDeque<Segment.Name> later = new ArrayDeque<>(Segment.Name.allIn(store.list(owner.history(shard)), shard));
+        PriorityQueue<Segment.Name> begun =
+                new PriorityQueue<>(Comparator.comparingLong(name -> name.to() - name.from()));
         List<Segment.Name> chain = new ArrayList<>();
-        long reached = from;
-        for (Segment.Name name : Segment.Name.allIn(store.list(owner.history(shard)), shard)) {
-            if (reached < upTo && name.from() <= reached && name.to() > reached) {
-                chain.add(name);
-                reached = name.to();
+        for (long reached = from; reached < upTo; ) {
+            while (!later.isEmpty() && later.getFirst().from() <= reached) {
+                begun.add(later.remove());
+            }
+            Segment.Name next = begun.poll();
+            if (next == null) {
+                break;
+            }
+            if (next.to() > reached) {
+                chain.add(next);
+                reached = next.to();
             }
         }
         return chain;

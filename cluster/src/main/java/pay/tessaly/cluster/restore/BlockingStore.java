@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -18,7 +19,7 @@ import pay.tessaly.cluster.host.StoreException;
 
 /** Calls a store, waits, and repeats a call that fails or hangs. What it gives up on is a {@link RestoreException}. */
 public final class BlockingStore {
-    /** With the two waits below doubling, errors are borne for 51 s, and silence for four minutes. */
+    /** With the two waits below doubling, errors are borne for 51 s, and silence for four minutes after the store last answered any call. */
     private static final int MAX_TRIES = 9;
 
     private static final long FIRST_PAUSE_MS = 100;
@@ -26,6 +27,7 @@ public final class BlockingStore {
 
     private final ObjectStore store;
     private final Foreground foreground;
+    private final AtomicLong answered = new AtomicLong();
 
     public BlockingStore(ObjectStore store, Foreground foreground) {
         this.store = store;
@@ -90,8 +92,7 @@ public final class BlockingStore {
         if (call.isCompletedExceptionally()) {
             throw call.exceptionNow() instanceof RestoreException known
                     ? known
-                    : new RestoreException(String.valueOf(
-                            StoreException.behind(call.exceptionNow()).getMessage()));
+                    : new RestoreException(StoreException.behind(call.exceptionNow()));
         }
         return call.join();
     }
@@ -101,6 +102,8 @@ public final class BlockingStore {
         private final CompletableFuture<T> result = new CompletableFuture<>();
         private final AtomicInteger tries = new AtomicInteger();
         private final Supplier<CompletableFuture<T>> request;
+        private final AtomicInteger unanswered = new AtomicInteger();
+        private volatile long answeredBefore;
         private volatile String problem = "the archive's store doesn't answer";
 
         Call(Supplier<CompletableFuture<T>> request) {
@@ -112,22 +115,41 @@ public final class BlockingStore {
             return result;
         }
 
+        /** On a slow link its turn may yet come. */
+        private void giveUpUnlessOthersMove() {
+            long now = answered.get();
+            if (now == answeredBefore || unanswered.get() == 0) {
+                result.completeExceptionally(new RestoreException(problem));
+            } else {
+                answeredBefore = now;
+                foreground.schedule(FIRST_LIMIT_MS << MAX_TRIES, unlessDone(this::giveUpUnlessOthersMove));
+            }
+        }
+
+        /** A timer mustn't keep a fetched object in memory. */
+        private Runnable unlessDone(Runnable task) {
+            AtomicReference<Runnable> next = new AtomicReference<>(task);
+            var _ = result.thenRun(() -> next.set(() -> {}));
+            return () -> requireNonNull(next.get()).run();
+        }
+
         private void send(int triesBefore) {
             if (result.isDone() || !tries.compareAndSet(triesBefore, triesBefore + 1)) {
                 return;
             }
             if (triesBefore == MAX_TRIES) {
-                result.completeExceptionally(new RestoreException(problem));
+                giveUpUnlessOthersMove();
                 return;
             }
-            // A timer mustn't keep a fetched object in memory.
-            AtomicReference<Runnable> next = new AtomicReference<>(() -> send(triesBefore + 1));
-            var _ = result.thenRun(() -> next.set(() -> {}));
-            Runnable repeat = () -> requireNonNull(next.get()).run();
+            Runnable repeat = unlessDone(() -> send(triesBefore + 1));
             foreground.schedule(FIRST_LIMIT_MS << triesBefore, repeat);
+            answeredBefore = answered.get();
+            unanswered.incrementAndGet();
             var _ = request.get().whenComplete((value, failure) -> {
+                unanswered.decrementAndGet();
                 Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
                 if (cause == null) {
+                    answered.incrementAndGet();
                     result.complete(value);
                 } else if (cause instanceof StoreException known && known.kind() == StoreException.Kind.UNAVAILABLE) {
                     problem = String.valueOf(known.getMessage());

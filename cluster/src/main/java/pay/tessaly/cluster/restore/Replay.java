@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
@@ -81,16 +82,22 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
         return shards.get(id - 1);
     }
 
-    /** As far as the archive goes just now. It fetches nothing large, so a running cluster changes little meanwhile. */
-    public Start newestStart() {
+    /**
+     * As far as the archive goes just now. It fetches nothing large, so a running cluster changes little meanwhile.
+     *
+     * @param isComplete whether it must have all that was confirmed
+     */
+    public Start newestStart(boolean isComplete) {
         Map<Integer, Long> reliedOn = new HashMap<>();
-        cluster.lastObjects().forEach(last -> {
-            if (last.placement() > placement.version()) {
-                throw BlockingStore.missing(cluster.epoch().placement(last.placement()));
-            }
-            last.counted()
-                    .forEach(each -> reliedOn.merge(each.shard(), each.entry().index(), Math::max));
-        });
+        Stream.concat(isComplete ? cluster.heads() : Stream.empty(), cluster.lastObjects())
+                .forEach(last -> {
+                    if (last.placement() > placement.version()) {
+                        throw BlockingStore.missing(cluster.epoch().placement(last.placement()));
+                    }
+                    last.counted()
+                            .forEach(each ->
+                                    reliedOn.merge(each.shard(), each.entry().index(), Math::max));
+                });
         Map<Integer, Base.Name> bases = cluster.newestBases(
                 shards.stream().map(replay -> replay.shard().id()).toList());
         Reach reach = present(bases.values());
@@ -107,7 +114,7 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
     public void requireSameLeaders(Start start) {
         cluster.newestBases(List.copyOf(start.bases.keySet())).forEach((shard, base) -> {
             if (base.log().run() != requireNonNull(start.bases.get(shard)).log().run()) {
-                throw RestoreException.incomplete("a shard's leader changed during each reading; try again");
+                throw RestoreException.unsteady("a shard's leader changed during each reading; try again");
             }
         });
     }

@@ -1,24 +1,51 @@
 package pay.tessaly.cluster.restore;
 
+import pay.tessaly.cluster.host.StoreException;
+
 /** Why an archive can't be restored now. The message is for an operator. */
 public final class RestoreException extends RuntimeException {
-    private final boolean isIncomplete;
-
-    public RestoreException(String message) {
-        this(message, false);
+    private enum Kind {
+        FINAL,
+        UNREADABLE,
+        INCOMPLETE,
+        UNSTEADY
     }
 
-    private RestoreException(String message, boolean isIncomplete) {
+    private final Kind kind;
+
+    public RestoreException(String message) {
+        this(message, Kind.FINAL);
+    }
+
+    RestoreException(StoreException unreadable) {
+        this(String.valueOf(unreadable.getMessage()), Kind.UNREADABLE);
+    }
+
+    private RestoreException(String message, Kind kind) {
         super(message);
-        this.isIncomplete = isIncomplete;
+        this.kind = kind;
     }
 
     /** What was read lacks something. So it may seem, too, if the cluster changed its archive during the reading. */
     public static RestoreException incomplete(String message) {
-        return new RestoreException(message, true);
+        return new RestoreException(message, Kind.INCOMPLETE);
+    }
+
+    /** It is incomplete, and the cluster did change its archive during the reading. */
+    public static RestoreException unsteady(String message) {
+        return new RestoreException(message, Kind.UNSTEADY);
     }
 
     public boolean isIncomplete() {
-        return isIncomplete;
+        return kind == Kind.INCOMPLETE || isUnsteady();
+    }
+
+    public boolean isUnsteady() {
+        return kind == Kind.UNSTEADY;
+    }
+
+    /** Whether an object was there, but is damaged or under another key. */
+    boolean isUnreadable() {
+        return kind == Kind.UNREADABLE;
     }
 }

@@ -110,9 +110,12 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         entry = in.number();
         var next = new LogObject.Name(in.number(), in.number());
         // The store may be a copy that lags the one which was read before.
-        boolean isAhead = entry > reach.lastEntry().applyAsLong(shard.id())
-                || next.number() > reach.lastObjects().getOrDefault(next.run(), -1L) + 1;
-        if (isAhead || entry < newest.entry() || next.run() != newest.log().run()) {
+        long last = reach.lastObjects().getOrDefault(next.run(), -1L);
+        boolean isAhead = entry > reach.lastEntry().applyAsLong(shard.id()) || next.number() > last + 1;
+        if (isAhead
+                || entry < newest.entry()
+                || next.run() != newest.log().run()
+                || cluster.hasHoleBefore(next, last)) {
             return false;
         }
         nextObject = next.number() < newest.log().number() ? newest.log() : next;

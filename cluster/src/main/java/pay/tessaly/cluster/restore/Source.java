@@ -13,43 +13,46 @@ import pay.tessaly.cluster.placement.Placement;
  *
  * @param cut null if the cluster waited for that epoch, which then agrees wherever it ends
  * @param newest the archive's setting, as the store last heard of it
+ * @param isComplete whether it has all that the cluster confirmed, as far as the store knows
  */
 public record Source(
         ArchivedCluster epoch,
         Placement placement,
         @Nullable StoredCut cut,
-        ArchiveSetting newest) {
+        ArchiveSetting newest,
+        boolean isComplete) {
     /** @throws RestoreException if there is none */
     public static Source in(ArchivedCluster cluster) {
         List<ArchivedCluster> epochs = cluster.epochs();
-        Placement last = epochs.stream().findFirst().orElse(cluster).placement().placement();
-        ArchiveSetting newest = ArchiveSetting.of(last);
+        ArchiveSetting newest = null;
         for (ArchivedCluster epoch : epochs) {
-            Placement placement =
-                    epoch == epochs.getFirst() ? last : epoch.placement().placement();
-            ArchiveSetting setting = ArchiveSetting.of(placement);
-            if (newest == null
-                    || setting == null
-                    || setting.stage() == ArchiveSetting.Stage.COPYING
-                    || !setting.url().equals(newest.url())) {
+            if (epoch.hasPlacement()) {
+                Placement placement = epoch.placement().placement();
+                ArchiveSetting setting = ArchiveSetting.latest(placement);
+                if (setting == null) {
+                    break;
+                }
+                newest = newest == null ? setting : newest;
+                if (setting.stage().isComplete()) {
+                    return new Source(epoch, placement, null, newest, epoch == epochs.getFirst());
+                }
+                Optional<StoredCut> cut = epoch.newestCut();
+                if (cut.isPresent()) {
+                    return new Source(epoch, cut.get().placement(), cut.get(), newest, false);
+                }
+            }
+            if (epoch.isOnElsewhere()) {
                 break;
-            }
-            if (setting.stage().isComplete()) {
-                return new Source(epoch, placement, null, newest);
-            }
-            Optional<StoredCut> cut = epoch.newestCut();
-            if (cut.isPresent()) {
-                return new Source(epoch, cut.get().placement(), cut.get(), newest);
             }
         }
         throw new RestoreException(
-                "the archive of cluster " + last.clusterName()
+                "the archive of cluster " + cluster.placement().placement().clusterName()
                         + " there was given up, or never fully turned on, so it may lack payments; restore the archive that replaced it, or a backup");
     }
 
-    /** Whether it has all that the cluster confirmed, as far as the store knows. */
-    public boolean isComplete() {
-        return newest.stage().isComplete();
+    /** For a store that is known to have lost its newest objects. */
+    public Source lackingItsEnd() {
+        return new Source(epoch, placement, cut, newest, false);
     }
 
     /** The time of day up to which it has everything. */

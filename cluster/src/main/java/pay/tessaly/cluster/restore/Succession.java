@@ -1,10 +1,10 @@
 package pay.tessaly.cluster.restore;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
@@ -27,44 +27,54 @@ public final class Succession {
 
     /** @param folder the folder or name of the cluster that is meant, if the operator gave one */
     public ArchivedCluster liveCluster(@Nullable String folder) {
-        List<ArchivedCluster> live = Names.clustersIn(store.list("")).stream()
-                .filter(this::isLive)
-                .flatMap(names -> ArchivedCluster.find(store, names).stream())
-                .toList();
-        List<ArchivedCluster> meant = live.stream()
-                .filter(cluster -> folder == null
-                        || folder.equals(cluster.names().root())
-                        || folder.equals(cluster.placement().placement().clusterName()))
-                .toList();
-        if (meant.size() == 1) {
+        List<Names> all = Names.clustersIn(store.list(""));
+        List<Names> named =
+                all.stream().filter(names -> names.root().equals(folder)).toList();
+        List<ArchivedCluster> meant = new ArrayList<>();
+        List<RestoreException> unreadable = new ArrayList<>();
+        List<String> choices = new ArrayList<>();
+        for (Names names : named.isEmpty() ? all : named) {
+            String choice = "\n  --cluster " + names.root();
+            try {
+                Optional<ArchivedCluster> live = isLive(names) ? ArchivedCluster.find(store, names) : Optional.empty();
+                if (live.isPresent()) {
+                    StoredPlacement stored = live.get().placement();
+                    String name = stored.placement().clusterName();
+                    choices.add(choice
+                            + "  (named %s, with settings of %s)".formatted(name, Instant.ofEpochMilli(stored.atMs())));
+                    if (folder == null || !named.isEmpty() || folder.equals(name)) {
+                        meant.add(live.get());
+                    }
+                }
+            } catch (RestoreException failure) {
+                if (!failure.isUnreadable()) {
+                    throw failure;
+                }
+                unreadable.add(failure);
+                choices.add(choice + "  (" + failure.getMessage() + ")");
+            }
+        }
+        // With the wrong secret at hand, the only one that can be read is a neighbour's. So it must be named.
+        if (meant.size() == 1 && (folder != null || unreadable.isEmpty())) {
             return meant.getFirst();
         }
-        throw new RestoreException(
-                live.isEmpty()
-                        ? "no cluster has an archive there"
-                        : "say with --cluster which of the archives there is meant:"
-                                + live.stream().map(Succession::describe).collect(Collectors.joining()));
-    }
-
-    private static String describe(ArchivedCluster cluster) {
-        StoredPlacement stored = cluster.placement();
-        return "\n  --cluster %s  (named %s, with settings of %s)"
-                .formatted(
-                        cluster.names().root(), stored.placement().clusterName(), Instant.ofEpochMilli(stored.atMs()));
-    }
-
-    /** It goes by listings where it can, since other clusters in the store may have other keys. */
-    private boolean isLive(Names cluster) {
-        List<String> marks = store.list(cluster.root()).stream()
-                .map(name -> cluster.root() + '/' + name)
-                .toList();
-        if (marks.contains(cluster.successor())) {
-            return false;
+        if (choices.isEmpty()) {
+            throw new RestoreException(
+                    named.isEmpty()
+                            ? "no cluster has an archive there"
+                            : folder + " was taken over, or was never live; leave --cluster out to see the others");
         }
-        return !marks.contains(cluster.predecessor())
-                || named(cluster.predecessor())
-                        .flatMap(predecessor -> named(predecessor.successor()))
-                        .equals(Optional.of(cluster));
+        throw unreadable.size() == choices.size()
+                ? unreadable.getFirst()
+                : new RestoreException(
+                        "say with --cluster which of the archives there is meant:" + String.join("", choices));
+    }
+
+    private boolean isLive(Names cluster) {
+        return named(cluster.successor()).isEmpty()
+                && named(cluster.predecessor())
+                        .map(predecessor -> named(predecessor.successor()).equals(Optional.of(cluster)))
+                        .orElse(true);
     }
 
     private Optional<Names> named(String mark) {

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.health.NodeHealth;
+import pay.tessaly.cluster.placement.ArchivedSettings;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.SettingsLease;
@@ -31,6 +32,7 @@ public final class View {
     private final Map<Integer, ReplicaStatus> replicas = new ConcurrentHashMap<>();
     private final NodeHealth health = new NodeHealth();
     private final SettingsLease settings = new SettingsLease();
+    private final ArchivedSettings archivedSettings = new ArchivedSettings();
     private final ShortDisks shortDisks = new ShortDisks();
     private volatile @Nullable Known known;
     private volatile @Nullable Cells cells;
@@ -154,6 +156,10 @@ public final class View {
 
     public SettingsLease settings() {
         return settings;
+    }
+
+    public ArchivedSettings archivedSettings() {
+        return archivedSettings;
     }
 
     public ShortDisks shortDisks() {

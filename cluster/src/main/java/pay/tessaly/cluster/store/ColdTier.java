@@ -13,6 +13,9 @@ import pay.tessaly.base.ShardHistory;
  * peers, and reads whole records back. It is used on the replica's loop.
  */
 public final class ColdTier {
+    /** Nobody waits for the reading back of a segment, so it may be as slow as the link is. */
+    private static final int READ_BACK_BYTES_PER_MS = 10;
+
     private final int shard;
     private final Supplier<HistoryFile> file;
     private final Jobs jobs;
@@ -51,6 +54,7 @@ public final class ColdTier {
                     long to = from + own.length;
                     pages.read(
                             new StoredSegments.Part(shard, from, to, from, to),
+                            READ_BACK_BYTES_PER_MS,
                             stored -> jobs.get(() -> outlineIfSame(from, own, stored, rule), isSame -> {
                                 if (isSame) {
                                     then.accept(true);

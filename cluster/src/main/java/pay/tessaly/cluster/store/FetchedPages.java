@@ -126,6 +126,7 @@ final class FetchedPages implements EvictedRecords.Pages {
                         outline.to(),
                         from,
                         pages.getLast().to()),
+                BYTES_PER_MS,
                 records -> {
                     if (pages.stream().allMatch(page -> page.standsFor(records, (int) (page.from() - from)))) {
                         then.accept(records);
@@ -136,7 +137,7 @@ final class FetchedPages implements EvictedRecords.Pages {
                 onFailure);
     }
 
-    void read(StoredSegments.Part part, Consumer<byte[]> then, Consumer<String> onFailure) {
+    void read(StoredSegments.Part part, int leastBytesPerMs, Consumer<byte[]> then, Consumer<String> onFailure) {
         // The timer mustn't keep the records in memory.
         ArrayDeque<CompletableFuture<byte[]>> unanswered = new ArrayDeque<>(List.of(segments.read(part)));
         ObjectStore.then(
@@ -148,7 +149,7 @@ final class FetchedPages implements EvictedRecords.Pages {
                 },
                 failure -> onFailure.accept(String.valueOf(failure.getMessage())));
         loop.schedule(
-                PATIENCE_MS + (part.to() - part.from()) / BYTES_PER_MS,
+                PATIENCE_MS + (part.to() - part.from()) / leastBytesPerMs,
                 () -> unanswered.forEach(call -> call.completeExceptionally(
                         new StoreException(StoreException.Kind.UNAVAILABLE, "it is slow, or doesn't answer"))));
     }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,5 +75,34 @@ class FolderStoreTest {
                     .hasMessageContaining("there is no folder");
         }
         assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void aNewArchiveMayBeginInAnEmptiedFolder() throws IOException {
+        ObjectStore store = new FolderStore(folder);
+        store.put("log/1", new byte[1]).join();
+        Files.move(folder.resolve("log"), folder.resolve("gone"));
+        store.startAfresh();
+        store.put("log/2", new byte[1]).join();
+        assertThat(store.list("log").join()).containsExactly("2");
+    }
+
+    /** NFS believes that a name is missing until its folder is opened. */
+    @Test
+    void aSealShowsAtOnceOnAMountThatRemembersMissingNames() {
+        Set<Path> missing = ConcurrentHashMap.newKeySet();
+        ObjectStore mounted = new FolderStore(folder, path -> {
+            if (!Files.exists(path)) {
+                missing.add(path);
+            }
+            if (missing.stream().anyMatch(path::startsWith)) {
+                throw new NoSuchFileException(path.toString());
+            }
+            missing.removeIf(name -> path.equals(name.getParent()));
+            return FileChannel.open(path);
+        });
+        assertThat(mounted.get("cluster/sealed").join()).isEmpty();
+        new FolderStore(folder).put("cluster/sealed", new byte[1]).join();
+        assertThat(mounted.get("cluster/sealed").join()).isPresent();
     }
 }

@@ -123,7 +123,7 @@ public final class CallDispatcher {
 
     InFlightCall startEarlyCapture(GatewayCall call) {
         InFlightCall capture = addUnused(call);
-        gate.startEarlyCapture(capture, call.ref().owner());
+        gate.startEarlyCapture(capture);
         return capture;
     }
 

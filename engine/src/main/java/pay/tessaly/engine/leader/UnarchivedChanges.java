@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.HashSet;
 import java.util.Set;
 import pay.tessaly.cluster.statemachine.Gate;
+import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.money.checkout.Checkout;
-import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.saga.Saga;
 
 /**
@@ -59,8 +59,9 @@ final class UnarchivedChanges {
         return saga instanceof Checkout checkout && checkout.phase() == phase;
     }
 
-    /** The entry that the saga rests on as it is now. A full refund is shown from several sagas. */
+    /** The entry that a key's answer rests on. Only a saga's changes are followed, so any other key's is the newest. */
     long lastEntryOf(String key) {
-        return FullRefund.isKey(key) ? gate.applied() : entries.getLong(key);
+        boolean isSaga = Ids.isValid(Saga.idOf(key)) && (!Saga.hasOwner(key) || Ids.isValid(Saga.ownerOf(key)));
+        return isSaga ? entries.getLong(key) : gate.applied();
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class ArchiveRestore {
     private final Foreground foreground;
     private final Succession succession;
     private final ArchivedCluster cluster;
+    private boolean acceptsLoss;
 
     /** @param meant which of the store's clusters, if it has several */
     public ArchiveRestore(ObjectStore store, String url, @Nullable String meant, Foreground foreground) {
@@ -60,9 +62,15 @@ public final class ArchiveRestore {
         cluster = succession.liveCluster(meant);
     }
 
+    /** From now on the archive may lack its newest objects, and is restored as a backup is. */
+    public void acceptLoss() {
+        acceptsLoss = true;
+    }
+
     /** What a restore would read just now. */
     public Source source() {
-        return Source.in(cluster);
+        Source source = Source.in(cluster);
+        return acceptsLoss ? source.lackingItsEnd() : source;
     }
 
     /** Only reads the store, and the cluster may be running. The result can never be promoted. */
@@ -97,6 +105,7 @@ public final class ArchiveRestore {
                 return true;
             }
         });
+        requireAgreement(work, newClusterId);
         beforeSeal.run();
         succession.fence(cluster, newClusterId);
         Copy copy = read(work, newClusterId, false);
@@ -107,6 +116,20 @@ public final class ArchiveRestore {
                 ArchiveSetting.NAME, new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url).value());
         copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(old.clusterId(), copy.endMs));
         return copy;
+    }
+
+    /** A running cluster may spoil each such reading, which must not keep it from being taken over. */
+    private void requireAgreement(Disk work, long newClusterId) {
+        var _ = untilSteady(() -> {
+            try {
+                return Optional.of(read(work, newClusterId, true));
+            } catch (RestoreException failure) {
+                if (!failure.isUnsteady()) {
+                    throw failure;
+                }
+                return Optional.empty();
+            }
+        });
     }
 
     private Copy read(Disk work, long newClusterId, boolean mayBeRunning) {
@@ -160,7 +183,7 @@ public final class ArchiveRestore {
     }
 
     private static Replay.Start startOf(Source source, Replay<OfflineShard> replay) {
-        return source.cut() == null ? replay.newestStart() : replay.startOf(source.cut());
+        return source.cut() == null ? replay.newestStart(source.isComplete()) : replay.startOf(source.cut());
     }
 
     private static Replay<OfflineShard> open(Source source, Disk work) {
@@ -174,7 +197,7 @@ public final class ArchiveRestore {
     private static void requireSameSplits(Source source) {
         if (!working(source.placement())
                 .equals(working(source.epoch().placement().placement()))) {
-            throw RestoreException.incomplete("shards were split during each reading; try again");
+            throw RestoreException.unsteady("shards were split during each reading; try again");
         }
     }
 

@@ -7,13 +7,10 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.cluster.archive.layout.Names;
-import pay.tessaly.cluster.archive.layout.StoredPlacement;
 import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.config.NodeConfig;
@@ -21,14 +18,14 @@ import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.cluster.store.LogPosition;
 
 /**
  * One node's part in running the archive, on its first reactor. The node that leads the directory takes the archive
@@ -46,7 +43,7 @@ public final class ArchiveControl {
     private final Loop loop;
     private final String self;
     private final int segmentBytes;
-    private final Function<String, ObjectStore> stores;
+    private final LeftStores left;
     private final Archiver archiver;
     private final ScatterGather scatterGather;
     private final Survey survey = new Survey();
@@ -56,6 +53,7 @@ public final class ArchiveControl {
     private final Map<Integer, Sweeper> sweepers = new TreeMap<>();
 
     private @Nullable ArchiveSetting lastFoundWell;
+    private long wellSinceMs;
     private boolean stepping;
     private @Nullable CutPlan plan;
     private volatile @Nullable Cutter cutter;
@@ -65,10 +63,10 @@ public final class ArchiveControl {
         loop = first.loop();
         self = config.self().name();
         segmentBytes = config.logSegmentBytes() / LOG_SEGMENTS_PER_HISTORY_SEGMENT;
-        stores = host.archives();
+        left = new LeftStores(loop, host.archives());
         this.archiver = archiver;
         this.scatterGather = scatterGather;
-        check = new StoreCheck(first, self, stores, scatterGather);
+        check = new StoreCheck(first, self, host.archives(), scatterGather);
         scatterGather.offer(survey);
         scatterGather.offer(check);
     }
@@ -82,7 +80,11 @@ public final class ArchiveControl {
     public void tick() {
         Uplink uplink = archiver.uplink(loop);
         ReplicaStatus directory = reactor.view().replicas().get(Shard.DIRECTORY_ID);
-        if (uplink == null || directory == null || !directory.leading()) {
+        boolean leads = directory != null && directory.leading();
+        if (leads) {
+            left.tell(reactor.view().newest());
+        }
+        if (uplink == null || !leads) {
             cutter = null;
             return;
         }
@@ -91,6 +93,11 @@ public final class ArchiveControl {
         Placement read = reactor.view().newest();
         ArchiveSetting setting = ArchiveSetting.of(read);
         if (setting == null || stepping) {
+            return;
+        }
+        Map<String, String> notes = notesFor(read);
+        if (!notes.isEmpty()) {
+            revise(read, notes);
             return;
         }
         switch (setting.stage()) {
@@ -107,6 +114,13 @@ public final class ArchiveControl {
             }
             case OFF, ON, TRAILING -> {}
         }
+    }
+
+    private Map<String, String> notesFor(Placement read) {
+        Cutter current = cutter;
+        return left.anyDone(read)
+                .map(url -> ArchiveMove.doneWith(url, read))
+                .orElseGet(() -> current == null ? Map.of() : current.noteFor(read));
     }
 
     private void moveOnceRecorded(Uplink uplink, Placement read, ArchiveSetting from, Stage to) {
@@ -143,7 +157,7 @@ public final class ArchiveControl {
             sweepers.computeIfAbsent(
                             epoch,
                             each -> new Sweeper(loop, uplink, uplink.names().epoch(each), each < current))
-                    .tick(reactor.view().newest().shards().size());
+                    .tick(reactor.view().newest().splits().workingCount());
         }
     }
 
@@ -156,27 +170,34 @@ public final class ArchiveControl {
         ArchiveSetting well = status.setting();
         boolean isSecond = well.equals(lastFoundWell);
         lastFoundWell = well;
+        wellSinceMs = isSecond ? wellSinceMs : loop.nowMs();
         if (well.stage() == Stage.COPYING) {
             move(read, well, Stage.CLOSING);
         } else if (well.stage() == Stage.CLOSING && isSecond) {
             move(read, well, Stage.CLOSED);
-        } else if (well.stage() == Stage.OPENING
-                && (isSecond || status.nodesLeft().isEmpty())) {
-            move(read, well, Stage.OPEN);
+        } else if (well.stage() == Stage.OPENING && mayOpen(read, status)) {
+            ArchiveSetting upcoming = ArchiveMove.upcoming(read);
+            move(read, well, upcoming == null ? Stage.OPEN : upcoming.stage());
         } else {
             stepping = false;
         }
     }
 
+    /** A member that didn't answer may still start to upload to the last epoch, for as long as it relies on its old settings. */
+    private boolean mayOpen(Placement read, ArchiveStatus status) {
+        return (status.nodesLeft().isEmpty() && left.allKnow(read))
+                || loop.nowMs() - wellSinceMs >= SettingsLease.EXPIRED_EVERYWHERE_MS;
+    }
+
     private void move(Placement read, ArchiveSetting from, Stage to) {
-        stepping = true;
-        ArchiveSetting next = from.at(to);
         LOG.info("the archive at {} goes from {} to {}", from.url(), from.stage(), to);
+        revise(read, Map.of(ArchiveSetting.NAME, from.at(to).value()));
+    }
+
+    private void revise(Placement read, Map<String, String> changes) {
+        stepping = true;
         var change = new DirectoryCommand.Revise(
-                loop.random().nextLong(),
-                ArchiveSetting.NAME,
-                read.settingsUnder(ArchiveSetting.NAME),
-                Map.of(ArchiveSetting.NAME, next.value()));
+                loop.random().nextLong(), ArchiveSetting.NAME, read.settingsUnder(ArchiveSetting.NAME), changes);
         reactor.router().write(Shard.DIRECTORY_ID, change, _ -> stepping = false);
     }
 
@@ -216,18 +237,9 @@ public final class ArchiveControl {
                 url);
     }
 
-    /**
-     * Tries once to tell a store that the cluster has moved on from it. Its newest placement then shows an archive that
-     * isn't on, so no restore takes it for complete.
-     */
-    public void abandon(ArchiveSetting old, Placement next, long wallMs) {
-        ArchiveSetting now = ArchiveSetting.of(next);
-        if (now != null && !now.stage().isComplete() && !now.url().equals(old.url())) {
-            var _ = stores.apply(old.url())
-                    .put(
-                            new Names(old.clusterId()).epoch(now.epoch()).placement(next.version()),
-                            new StoredPlacement(wallMs, LogPosition.EMPTY, next).toBytes());
-        }
+    /** Tries once, from any thread. The directory's leader goes on trying, unless it runs a release before 0.6. */
+    public void tellLeftStores() {
+        loop.execute(() -> left.tell(reactor.view().newest()));
     }
 
     /** Null if the cluster has no archive. */
@@ -251,7 +263,7 @@ public final class ArchiveControl {
             var report = new NodeReports.Report(
                     self,
                     uplink.setting().value(),
-                    uplink.problem(nowMs),
+                    uplink.complaint(nowMs),
                     Math.max(uplink.lagMs(nowMs), cutAgeMs(nowMs).orElse(0)),
                     uplink.progress());
             return List.of(then -> then.accept(NodeReports.of(report)));

@@ -2,11 +2,13 @@ package pay.tessaly.cluster.archive.control;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import pay.tessaly.cluster.archive.upload.Uplink;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -15,6 +17,7 @@ import pay.tessaly.cluster.placement.Shard;
 /**
  * How the archive is doing, by the nodes' own reports.
  *
+ * @param shownStage for a new archive that is about to begin, its first
  * @param lagMs how long the oldest entry has waited for the store, or the store has been silent, or how old the last cut is
  * @param historyLeft the bytes of old history that are still to be uploaded
  * @param evicted the bytes of history of which the leaders have only outlines
@@ -24,6 +27,7 @@ import pay.tessaly.cluster.placement.Shard;
  */
 public record ArchiveStatus(
         ArchiveSetting setting,
+        ArchiveSetting.Stage shownStage,
         long lagMs,
         long historyLeft,
         long evicted,
@@ -48,6 +52,8 @@ public record ArchiveStatus(
                 .forEach(report -> problems.put(report.node(), report.problem()));
         return new ArchiveStatus(
                 setting,
+                Objects.requireNonNullElse(ArchiveMove.upcoming(placement), setting)
+                        .stage(),
                 current.stream().mapToLong(NodeReports.Report::lagMs).reduce(0, Math::max),
                 shards.stream()
                         .filter(shard -> !shard.hasBase())

@@ -1,15 +1,22 @@
 package pay.tessaly.cluster.archive.control;
 
+import java.util.Map;
+import java.util.OptionalLong;
 import pay.tessaly.cluster.archive.upload.Uplink;
+import pay.tessaly.cluster.placement.LastCut;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /** Takes one cut after another, for as long as this node leads the directory and the epoch lasts. */
 final class Cutter {
+    /** A new leader may understate the age by so much. */
+    private static final long NOTED_AFTER_MS = 5000;
+
     private final Reactor reactor;
     private final Uplink uplink;
     private final CutPlan plan;
 
-    /** When the last cut that was stored began, or else the first try. */
+    /** When the last cut that was stored began, or else the first try. An earlier leader may have noted it. */
     private volatile long cutAtMs;
 
     private boolean hasCut;
@@ -19,7 +26,22 @@ final class Cutter {
         this.reactor = reactor;
         this.uplink = uplink;
         this.plan = plan;
-        cutAtMs = reactor.loop().nowMs();
+        long wallMs = reactor.loop().wallMs();
+        cutAtMs = reactor.loop().nowMs()
+                - Math.max(0, wallMs - LastCut.of(reactor.view().newest()).orElse(wallMs));
+    }
+
+    /** The change of the settings, if any, by which the next leader will know the age. */
+    Map<String, String> noteFor(Placement placement) {
+        long ageMs = ageMs(reactor.loop().nowMs());
+        long atMs = reactor.loop().wallMs() - ageMs;
+        OptionalLong noted = LastCut.of(placement);
+        if (ageMs < NOTED_AFTER_MS) {
+            return hasCut && noted.isPresent() ? LastCut.forgetting() : Map.of();
+        }
+        return noted.isEmpty() || (hasCut && atMs - noted.getAsLong() > NOTED_AFTER_MS)
+                ? LastCut.noting(placement, atMs)
+                : Map.of();
     }
 
     void tick() {

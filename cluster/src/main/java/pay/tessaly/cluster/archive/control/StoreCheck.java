@@ -18,7 +18,7 @@ import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
  * Tests a store before the cluster depends on it. One node writes a new object, which the store must refuse a second time. Every member must then read that one
- * and write one of its own. A path that each node has on its own disk would otherwise pass for a shared folder.
+ * in its {@link StoreTrial}. A path that each node has on its own disk would otherwise pass for a shared folder.
  */
 public final class StoreCheck implements NodeReports.Question {
     /** Within the time for which a client waits. */
@@ -34,6 +34,11 @@ public final class StoreCheck implements NodeReports.Question {
     private final String self;
     private final Function<String, ObjectStore> stores;
     private final ScatterGather scatterGather;
+
+    /** A slow store's trial outlasts one round of the question, so the next round is given the same. */
+    private String triedProbe = "";
+
+    private CompletableFuture<String> trial = CompletableFuture.completedFuture("");
 
     StoreCheck(Reactor first, String self, Function<String, ObjectStore> stores, ScatterGather scatterGather) {
         reactor = first;
@@ -75,21 +80,12 @@ public final class StoreCheck implements NodeReports.Question {
         return List.of(then -> {
             Consumer<String> report =
                     problem -> then.accept(NodeReports.of(new NodeReports.Report(self, "", problem, 0, List.of())));
-            ObjectStore store = stores.apply(url);
-            String own = names().probe(loop.random().nextLong());
-            CompletableFuture<Boolean> seen = store.get(probe)
-                    .thenCombine(
-                            store.putIfAbsent(own, mark()).thenAccept(_ -> discard(store, own)),
-                            (found, _) -> found.isPresent());
-            ObjectStore.then(
-                    seen,
-                    loop,
-                    isSeen -> report.accept(
-                            isSeen
-                                    ? ""
-                                    : "it doesn't see what " + writer + " has just written to " + url
-                                            + ", so the nodes don't share that folder"),
-                    failure -> report.accept(String.valueOf(failure.getMessage())));
+            if (!probe.equals(triedProbe)) {
+                triedProbe = probe;
+                trial = new StoreTrial(stores.apply(url), url, names())
+                        .run(writer, probe, names().probe(loop.random().nextLong()));
+            }
+            ObjectStore.then(trial, loop, report, failure -> report.accept(String.valueOf(failure.getMessage())));
         });
     }
 
@@ -121,6 +117,7 @@ public final class StoreCheck implements NodeReports.Question {
                                     : "no answer from " + String.join(", ", unheard) + ". Every member must be running,"
                                             + " and reach " + url + "; start or remove one that is down",
                             true)));
+            store.startAfresh();
             byte[] mark = mark();
             ObjectStore.then(
                     store.putIfAbsent(probe, mark).thenCompose(_ -> store.putIfAbsent(probe, mark)),
@@ -155,7 +152,7 @@ public final class StoreCheck implements NodeReports.Question {
             if (!unheard.isEmpty()) {
                 loop.schedule(PAUSE_MS, this::ask);
             } else if (!over) {
-                ObjectStore.then(store.putIfAbsent(names().opened(), mark()), loop, _ -> finish(null), this::fail);
+                ObjectStore.then(store.put(names().opened(), mark()), loop, _ -> finish(null), this::fail);
             }
         }
 

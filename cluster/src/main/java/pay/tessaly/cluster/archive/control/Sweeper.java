@@ -27,6 +27,7 @@ import pay.tessaly.cluster.placement.ArchiveSetting;
  *   <li>So does a cut, and a base stays while a cut that is left may need it.
  *   <li>A log object goes, after the bases, if the last sweep saw it and no base that is left comes before it. A base that
  *       is still on its way may name it, but one that takes half a pause doesn't count.
+ *   <li>Nothing more goes in a sweep once a listing lacks what must be there.
  * </ul>
  *
  * Like every call of the uplink, it stops at the seal. Two nodes may sweep at once.
@@ -56,6 +57,7 @@ final class Sweeper {
     private final List<StoredCut> cuts = new ArrayList<>();
 
     private long dueMs = Long.MIN_VALUE;
+    private boolean isInDoubt;
 
     /** @param isOver whether a later epoch is on, so that nothing of this one is needed */
     Sweeper(Loop loop, Uplink uplink, Names.Epoch epoch, boolean isOver) {
@@ -66,7 +68,7 @@ final class Sweeper {
         calls = uplink.calls(loop, () -> true);
     }
 
-    /** @param shards how many the directory's leader knows of */
+    /** @param shards how many working ones the directory's leader knows of */
     void tick(int shards) {
         if (loop.nowMs() < dueMs) {
             return;
@@ -74,6 +76,7 @@ final class Sweeper {
         dueMs = Long.MAX_VALUE;
         neededFrom.clear();
         cuts.clear();
+        isInDoubt = false;
         sweepCuts(() -> inTurn(
                 IntStream.range(1, shards).iterator(),
                 this::sweepBases,
@@ -89,12 +92,12 @@ final class Sweeper {
             List<String> names = StoredCut.namesIn(listing, epoch);
             int superseded = uplink.setting().stage() == ArchiveSetting.Stage.ON
                     ? names.size()
-                    : countSuperseded(epoch.cuts(), names);
+                    : countSuperseded(epoch.cuts(), names, uplink.setting().stage() == ArchiveSetting.Stage.TRAILING);
             List<String> ends =
                     superseded == names.size() ? List.of() : List.of(names.get(superseded), names.getLast());
             inTurn(
                     names.subList(0, superseded).iterator(),
-                    calls::delete,
+                    this::delete,
                     () -> inTurn(ends.iterator(), this::readCut, then));
         });
     }
@@ -119,12 +122,12 @@ final class Sweeper {
                     .mapToInt(cut -> shard > cut.spans().size()
                             ? 0
                             : Math.max(0, bases.indexOf(cut.spanOf(shard).base())))
-                    .reduce(countSuperseded(epoch.bases(shard), names), Math::min);
+                    .reduce(countSuperseded(epoch.bases(shard), names, true), Math::min);
             bases.stream()
                     .skip(superseded)
                     .forEach(base ->
                             neededFrom.merge(base.log().run(), base.log().number(), Math::min));
-            inTurn(names.subList(0, superseded).iterator(), calls::delete, then);
+            inTurn(names.subList(0, superseded).iterator(), this::delete, then);
         });
     }
 
@@ -132,14 +135,32 @@ final class Sweeper {
         calls.list(epoch.placements(), listing -> {
             List<String> names =
                     Names.numbersIn(listing).stream().map(epoch::placement).toList();
-            inTurn(names.subList(0, countSuperseded(epoch.placements(), names)).iterator(), calls::delete, then);
+            inTurn(
+                    names.subList(0, countSuperseded(epoch.placements(), names, true))
+                            .iterator(),
+                    this::delete,
+                    then);
         });
     }
 
     /** @param names those in the folder, oldest first */
-    private int countSuperseded(String folder, List<String> names) {
+    private int countSuperseded(String folder, List<String> names, boolean mustHaveOne) {
+        String newest = names.isEmpty() ? "" : names.getLast();
+        if (!isOver
+                && ((mustHaveOne && names.isEmpty()) || newest.compareTo(newestSeen.getOrDefault(folder, "")) < 0)) {
+            isInDoubt = true;
+            return 0;
+        }
         int seen = names.isEmpty() ? -1 : names.indexOf(newestSeen.put(folder, names.getLast()));
         return isOver ? seen + 1 : Math.max(0, seen);
+    }
+
+    private void delete(String name, Runnable then) {
+        if (isInDoubt) {
+            loop.execute(then);
+        } else {
+            calls.delete(name, then);
+        }
     }
 
     private void sweepLogs(Runnable then) {
@@ -148,6 +169,7 @@ final class Sweeper {
 
     private void sweepRun(long run, Runnable then) {
         long keptFrom = Math.min(seenUpTo.getOrDefault(run, 0L), neededFrom.getOrDefault(run, Long.MAX_VALUE));
+        Runnable last = keptFrom > 0 && !neededFrom.containsKey(run) ? () -> delete(epoch.head(run), then) : then;
         calls.list(epoch.pages(run), listing -> {
             List<Long> pages = Names.numbersIn(listing);
             inTurn(
@@ -155,7 +177,7 @@ final class Sweeper {
                             .filter(page -> page * LogObject.PAGE_OBJECTS < keptFrom || page.equals(pages.getLast()))
                             .iterator(),
                     (page, next) -> sweepPage(run, page, keptFrom, next),
-                    then);
+                    last);
         });
     }
 
@@ -169,7 +191,7 @@ final class Sweeper {
                     .iterator();
             atOnce(
                     IntStream.range(0, DELETES_AT_ONCE).boxed().toList(),
-                    (_, done) -> inTurn(old, calls::delete, done),
+                    (_, done) -> inTurn(old, this::delete, done),
                     () -> {
                         if ((page + 1) * LogObject.PAGE_OBJECTS <= keptFrom) {
                             calls.dropFolder(epoch.page(run, page));

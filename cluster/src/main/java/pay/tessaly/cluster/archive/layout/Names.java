@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /**
  * The names of one cluster's objects, and of the folders that hold them. Numbers but a shard's have sixteen hexadecimal
- * digits, so a listing sorts by them. No object is ever changed, and two that are written under one name mean the same.
+ * digits, so a listing sorts by them. Two objects that are written under one name mean the same, but for a head.
  *
  * <pre>
  * CLUSTER/opened                               {@link Mark}: shows a node that it has the right store
@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * CLUSTER/epochs/EPOCH/base/SHARD/ENTRY-N-RUN  {@link Base}
  * CLUSTER/epochs/EPOCH/log/RUN/PAGE/N          {@link LogObject}
  * CLUSTER/epochs/EPOCH/cut/ENTRIES-TIME        {@link StoredCut}
+ * CLUSTER/epochs/EPOCH/head/RUN                {@link LogObject} with no entries: how far the run has come
+ * CLUSTER/epochs/EPOCH/copied/SHARD/FROM-TO    empty: a new archive has written that segment itself
+ * CLUSTER/epochs/EPOCH/elsewhere               {@link Mark}: this epoch has come on in another store
  * </pre>
  */
 public record Names(long clusterId) {
@@ -70,9 +73,18 @@ public record Names(long clusterId) {
         return root() + "/predecessor";
     }
 
+    /** Whether a listing of the object's folder has it. */
+    public static boolean isListed(String object, List<String> listing) {
+        return listing.contains(object.substring(object.lastIndexOf('/') + 1));
+    }
+
+    public String probes() {
+        return root() + "/probes";
+    }
+
     /** For an object that only tests the store. */
     public String probe(long nonce) {
-        return root() + "/probes/" + digits(nonce);
+        return probes() + '/' + digits(nonce);
     }
 
     public String history(int shard) {
@@ -107,6 +119,22 @@ public record Names(long clusterId) {
 
         String cut(long entries, long atMs) {
             return cuts() + '/' + digits(entries) + '-' + digits(atMs);
+        }
+
+        public String copied(int shard) {
+            return root + "/copied/" + shard;
+        }
+
+        public String elsewhere() {
+            return root + "/elsewhere";
+        }
+
+        public String heads() {
+            return root + "/head";
+        }
+
+        public String head(long run) {
+            return heads() + '/' + digits(run);
         }
 
         public String runs() {

@@ -15,7 +15,11 @@ import pay.tessaly.base.FeatureLevel;
 public record Segment(long from, byte[] records) implements Encodable {
     public record Name(int shard, long from, long to) {
         public String in(Names names) {
-            return names.history(shard) + '/' + Names.digits(from) + '-' + Names.digits(to);
+            return under(names.history(shard));
+        }
+
+        public String under(String folder) {
+            return folder + '/' + Names.digits(from) + '-' + Names.digits(to);
         }
 
         /** Where in its object a position of the history lies. */

@@ -61,6 +61,7 @@ public final class ArchiveGate implements Gate {
     private Stage stage = Stage.OFF;
     private boolean isShut;
     private boolean standsBy;
+    private boolean hasCurrentSettings;
     private boolean ended;
 
     /** @param guard runs tasks that may find the history damaged */
@@ -87,6 +88,7 @@ public final class ArchiveGate implements Gate {
 
     /** Called about ten times a second. */
     public void tick() {
+        hasCurrentSettings = reactor.view().settings().isValid(loop.nowMs());
         standsBy = isStandby();
         follow(archiver.uplink(loop));
         Uplink link = uplink;
@@ -101,6 +103,7 @@ public final class ArchiveGate implements Gate {
             answers.removeIf(held -> nowMs - held.sinceMs > Uplink.BEHIND_MS, held -> held.caller.giveUp());
             bookmarks.removeIf(
                     asked -> nowMs - asked.sinceMs > Uplink.BEHIND_MS, asked -> asked.reply.accept(READ_REFUSED));
+            link.faults.put(shard, current == null ? "" : current.fault());
             link.progress.put(
                     shard,
                     new Uplink.Progress(
@@ -123,7 +126,7 @@ public final class ArchiveGate implements Gate {
         // A child that is new has no work, and a restore leaves it out.
         if (now != null
                 && uploader == null
-                && next != Stage.OPENING
+                && mayUploadAt(next)
                 && !reactor.view().newest().splits().isNew(shard)) {
             Term term = new Term(reactor, shard, store, machine, this::ifLeading, () -> !ended, this::count);
             uploader = isDirectory() ? new PlacementUploader(now, term) : new ShardUploader(now, term);
@@ -138,6 +141,14 @@ public final class ArchiveGate implements Gate {
                 ifLeading(() -> whenRecorded(task));
             }
         }
+    }
+
+    /**
+     * A node that is out of touch may have missed the end of a complete epoch, and its base would be ahead of the other shards there.
+     * The directory's leader has the settings in its log.
+     */
+    private boolean mayUploadAt(Stage next) {
+        return next != Stage.OPENING && (hasCurrentSettings || isDirectory() || !next.isComplete());
     }
 
     private void stopUploading() {
@@ -257,7 +268,11 @@ public final class ArchiveGate implements Gate {
 
     /** Whether this cluster is the live one: it waits for no promotion, and no restore can have taken it over. */
     public boolean holdsLease() {
-        return isDirectory() || (!standsBy && (!isShut || (uplink != null && uplink.holdsLease(loop.nowMs()))));
+        return isDirectory() || (!standsBy && !mayBeSealed());
+    }
+
+    private boolean mayBeSealed() {
+        return isShut && !(uplink != null && uplink.holdsLease(loop.nowMs()));
     }
 
     /** The answer to a write that nobody could confirm just now, or null. It is what bounds all that waits here. */
@@ -299,7 +314,9 @@ public final class ArchiveGate implements Gate {
         /** Any other answer than {@code Ok} shows nothing, and promises nothing that a restore could undo. */
         @Override
         public void accept(Answer answer, long restsOnEntry) {
-            if (hasPassed(restsOnEntry) || !(answer instanceof Answer.Ok)) {
+            if (!writes && answer instanceof Answer.Ok && mayBeSealed()) {
+                giveUp();
+            } else if (hasPassed(restsOnEntry) || !(answer instanceof Answer.Ok)) {
                 reply.accept(answer);
             } else if (ended || (!writes && isBehind())) {
                 giveUp();

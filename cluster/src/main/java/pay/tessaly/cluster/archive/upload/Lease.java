@@ -66,12 +66,24 @@ final class Lease {
                     ObjectStore.then(opened, loop, mark -> renewIf(mark.isPresent(), startedMs), this::failed);
                 },
                 failure -> {
-                    // Whoever can't read a seal must still obey it.
+                    failed(failure);
                     if (failure.kind() != StoreException.Kind.UNAVAILABLE) {
+                        obeyIfListed();
+                    }
+                });
+    }
+
+    /** Whoever can't read a seal must still obey it. But a proxy's page in its place reads just like a damaged one. */
+    private void obeyIfListed() {
+        ObjectStore.then(
+                store.list(names.root()),
+                loop,
+                listing -> {
+                    if (Names.isListed(names.sealed(), listing)) {
                         throw dismissal();
                     }
-                    failed(failure);
-                });
+                },
+                this::failed);
     }
 
     private void renewIf(boolean isRightStore, long startedMs) {
@@ -94,7 +106,11 @@ final class Lease {
     }
 
     boolean isValid(long nowMs) {
-        return hasLooked && ageMs(nowMs) < Mark.LEASE_MS;
+        return nowMs < validUntilMs();
+    }
+
+    long validUntilMs() {
+        return hasLooked ? lookedMs + Mark.LEASE_MS : Long.MIN_VALUE;
     }
 
     boolean isSilent(long nowMs) {

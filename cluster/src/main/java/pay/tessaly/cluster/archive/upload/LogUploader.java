@@ -76,6 +76,9 @@ final class LogUploader {
     private final AtomicLong placement = new AtomicLong();
     private long lastWriteMs = Long.MIN_VALUE;
     private boolean timerSet;
+    private List<LogObject.Counted> countedInHead = List.of();
+    private long placementInHead;
+    private boolean isWritingHead;
 
     LogUploader(Loop loop, StoreCalls calls, Names.Epoch epoch, ArchiveSetting setting, long run) {
         this.loop = loop;
@@ -142,6 +145,19 @@ final class LogUploader {
             lastWriteMs = loop.nowMs();
             probedMs = lastWriteMs;
             calls.put(probe, new byte[1], () -> probedMs = NOT_WAITING);
+        }
+    }
+
+    /** Notes apart from the log what counts as stored. A restore could otherwise take the loss of the last objects for the log's end. */
+    void renewHead() {
+        var head =
+                new LogObject(loop.wallMs(), nextNumber - uploads.size(), placement.get(), countedSoFar(), List.of());
+        if (!isWritingHead
+                && (head.placement() != placementInHead || !head.counted().equals(countedInHead))) {
+            isWritingHead = true;
+            placementInHead = head.placement();
+            countedInHead = head.counted();
+            calls.put(epoch.head(run), head.toBytes(), () -> isWritingHead = false);
         }
     }
 

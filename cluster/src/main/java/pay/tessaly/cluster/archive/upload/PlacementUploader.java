@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.archive.layout.StoredPlacement;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
@@ -45,6 +46,11 @@ final class PlacementUploader implements Uploader {
         examined = entry;
         // The directory's image starts with its placement.
         Placement now = Placement.read(new Decoder(term.machine().toBytes()));
+        ArchiveSetting setting = ArchiveSetting.latest(now);
+        if (setting == null || setting.epoch() != uplink.setting().epoch()) {
+            // The node has yet to follow it. As this epoch's newest, it would hide that the epoch was complete.
+            return;
+        }
         boolean hasSettings = uploaded != null && uploaded.settings().equals(now.settings());
         if (hasSettings && !busy) {
             count(entry);

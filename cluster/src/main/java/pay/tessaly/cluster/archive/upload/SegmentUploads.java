@@ -3,11 +3,17 @@ package pay.tessaly.cluster.archive.upload;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import pay.tessaly.cluster.archive.layout.Segment;
 import pay.tessaly.cluster.store.ShardFiles;
 
-/** One leader's uploads of history. They overlap and count in order, so the store has no gap but among its last few segments. */
+/**
+ * One leader's uploads of history. They overlap and count in order, so the store has no gap but among its last few segments.
+ *
+ * <p>That holds only for what this archive has written. A new one's store may have any part of the history, in any state. So a new
+ * archive writes every segment again, and leaves a receipt for each, by which the next leader goes on.
+ */
 final class SegmentUploads {
     /** It is part of the archive's form: every leader relies on its predecessors having had no more under way. */
     private static final int MAX_AT_ONCE = 4;
@@ -30,22 +36,30 @@ final class SegmentUploads {
     private final Uplink uplink;
     private final StoreCalls calls;
     private final int shard;
+    private final BooleanSupplier isNewArchive;
     private final ArrayDeque<Upload> underWay = new ArrayDeque<>();
     private CompletableFuture<Boolean> allStored = CompletableFuture.completedFuture(true);
 
-    SegmentUploads(Uplink uplink, StoreCalls calls, int shard) {
+    SegmentUploads(Uplink uplink, StoreCalls calls, int shard, BooleanSupplier isNewArchive) {
+        this.isNewArchive = isNewArchive;
         this.uplink = uplink;
         this.calls = calls;
         this.shard = shard;
     }
 
-    /** Where the first segment starts that the archive lacks. */
-    void findEnd(long historyEnd, LongConsumer then) {
-        listFrom(Math.max(0, historyEnd - LOOK_BACK * uplink.setting().segmentBytes()), then);
+    /** Where the first segment starts that the archive lacks. What is evicted was stored, and its loss mustn't stop the shard. */
+    void findEnd(long evictedUpTo, long historyEnd, LongConsumer then) {
+        long least = isNewArchive.getAsBoolean() ? ShardFiles.START : evictedUpTo;
+        listFrom(
+                Math.max(0, historyEnd - LOOK_BACK * uplink.setting().segmentBytes()),
+                end -> then.accept(Math.max(least, end)));
     }
 
     private void listFrom(long position, LongConsumer then) {
-        calls.list(uplink.names().history(shard), Segment.Name.before(position), listing -> {
+        String folder = isNewArchive.getAsBoolean()
+                ? uplink.epoch().copied(shard)
+                : uplink.names().history(shard);
+        calls.list(folder, Segment.Name.before(position), listing -> {
             List<Segment.Name> segments = Segment.Name.allIn(listing, shard);
             int sure = Math.max(0, segments.size() - MAX_AT_ONCE);
             if (sure == 0 && position > 0) {
@@ -69,7 +83,7 @@ final class SegmentUploads {
         Upload upload = new Upload(name.from());
         allStored = underWay.isEmpty() ? new CompletableFuture<>() : allStored;
         underWay.add(upload);
-        calls.putIfAbsent(name.in(uplink.names()), content, () -> {
+        write(name, content, () -> {
             upload.isDone = true;
             while (!underWay.isEmpty() && underWay.getFirst().isDone) {
                 underWay.remove();
@@ -79,6 +93,17 @@ final class SegmentUploads {
             }
             then.run();
         });
+    }
+
+    private void write(Segment.Name name, byte[] content, Runnable then) {
+        if (isNewArchive.getAsBoolean()) {
+            calls.put(
+                    name.in(uplink.names()),
+                    content,
+                    () -> calls.put(name.under(uplink.epoch().copied(shard)), new byte[0], then));
+        } else {
+            calls.putIfAbsent(name.in(uplink.names()), content, then);
+        }
     }
 
     /** It completes when none is under way. */

@@ -1,17 +1,15 @@
 package pay.tessaly.cluster.archive.upload;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
-import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.archive.layout.Segment;
-import pay.tessaly.cluster.archive.layout.StoredPlacement;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveMove;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogItem;
@@ -65,6 +63,7 @@ public final class ShardUploader implements Uploader {
     private final Loop loop;
     private final StoreCalls calls;
     private final SegmentUploads segments;
+    private final HistoryScrub scrub;
     private final int shard;
     private final int raftTerm;
 
@@ -77,6 +76,7 @@ public final class ShardUploader implements Uploader {
     private long archived = NOTHING;
     private long nextBaseMs;
     private boolean busy;
+    private String unreadable = "";
 
     ShardUploader(Uplink uplink, Term term) {
         this.uplink = uplink;
@@ -85,7 +85,12 @@ public final class ShardUploader implements Uploader {
         shard = term.shard();
         raftTerm = term.store().log().applied().term();
         calls = uplink.calls(loop, term.isOn());
-        segments = new SegmentUploads(uplink, calls, shard);
+        scrub = new HistoryScrub(uplink, term, calls);
+        segments = new SegmentUploads(
+                uplink,
+                calls,
+                shard,
+                () -> ArchiveMove.isCopying(term.reactor().view().newest()));
     }
 
     @Override
@@ -103,9 +108,14 @@ public final class ShardUploader implements Uploader {
             return;
         }
         long historyEnd = historyEnd();
+        if (archived != NOTHING && segmentsEnd <= historyEnd) {
+            scrub.tick(segments.storedUpTo(segmentsEnd));
+        }
         if (segmentsEnd == UNKNOWN) {
-            busy = true;
-            whenPlaced(() -> segments.findEnd(historyEnd, this::goOnFrom));
+            if (isPlaced()) {
+                busy = true;
+                segments.findEnd(term.store().cold().end(), historyEnd, this::goOnFrom);
+            }
         } else if (historyEnd >= Segment.limit(segmentsEnd, uplink.setting().segmentBytes())) {
             if (segments.hasRoom()) {
                 busy = true;
@@ -127,33 +137,10 @@ public final class ShardUploader implements Uploader {
      * A child's gate stays shut until the stored placement has the child. Its parent therefore gives no ids to a shard that
      * a restore would leave out.
      */
-    private void whenPlaced(Runnable then) {
-        if (!term.reactor().view().newest().splits().isAt(shard, Split.Stage.FILLING)) {
-            then.run();
-            return;
-        }
-        calls.list(uplink.epoch().placements(), listing -> {
-            List<Long> versions = Names.numbersIn(listing);
-            if (versions.isEmpty()) {
-                busy = false;
-                return;
-            }
-            calls.get(uplink.epoch().placement(versions.getLast()), found -> {
-                if (found.filter(this::hasShard).isPresent()) {
-                    then.run();
-                } else {
-                    busy = false;
-                }
-            });
-        });
-    }
-
-    private boolean hasShard(byte[] placement) {
-        return shard
-                < StoredPlacement.read(new Decoder(placement))
-                        .placement()
-                        .splits()
-                        .workingCount();
+    private boolean isPlaced() {
+        Placement stored = uplink.placements.newest();
+        return !term.reactor().view().newest().splits().isAt(shard, Split.Stage.FILLING)
+                || (stored != null && shard < stored.splits().workingCount());
     }
 
     private void uploadSegment() {
@@ -212,6 +199,7 @@ public final class ShardUploader implements Uploader {
     private void readHistory(long reach, Consumer<Segment> then) {
         long from = segmentsEnd;
         term.store().readRecords(from, reach, records -> {
+            unreadable = records == null ? term.store().cold().lastFailure() : "";
             if (records != null) {
                 then.accept(new Segment(from, records));
             } else {
@@ -243,6 +231,11 @@ public final class ShardUploader implements Uploader {
     @Override
     public long archived() {
         return archived;
+    }
+
+    @Override
+    public String fault() {
+        return unreadable.isEmpty() ? scrub.fault() : "evicted history can't be copied: " + unreadable;
     }
 
     @Override

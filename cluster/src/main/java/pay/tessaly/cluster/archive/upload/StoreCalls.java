@@ -9,12 +9,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.host.StoreException;
 import pay.tessaly.cluster.route.Backoff;
 
 /**
  * Calls the store from one loop, and repeats each call until it succeeds under the {@link Lease} or is no longer wanted.
  * One that is late is
- * repeated beside the first, since a store's slowest answers are mostly bad luck.
+ * repeated beside the first, since a store's slowest answers are mostly bad luck. A large one needs the {@link SpareCopy} for that.
  */
 public final class StoreCalls {
     private static final long FIRST_PATIENCE_MS = 100;
@@ -28,9 +29,17 @@ public final class StoreCalls {
     private final ObjectStore store;
     private final BooleanSupplier wanted;
     private final Lease lease;
+    private final SpareCopy spare;
     private final Consumer<String> onFailure;
 
-    StoreCalls(Loop loop, ObjectStore store, BooleanSupplier wanted, Lease lease, Consumer<String> onFailure) {
+    StoreCalls(
+            Loop loop,
+            ObjectStore store,
+            BooleanSupplier wanted,
+            Lease lease,
+            SpareCopy spare,
+            Consumer<String> onFailure) {
+        this.spare = spare;
         this.loop = loop;
         this.store = store;
         this.wanted = wanted;
@@ -49,6 +58,23 @@ public final class StoreCalls {
 
     public void get(String name, Consumer<Optional<byte[]>> then) {
         new Call<>(() -> store.get(name), 0, then).send();
+    }
+
+    /** False if it is missing or damaged. */
+    void isIntact(String name, Consumer<Boolean> then) {
+        new Call<>(
+                        () -> store.get(name).thenApply(Optional::isPresent).exceptionally(StoreCalls::falseIfDamaged),
+                        0,
+                        then)
+                .send();
+    }
+
+    private static boolean falseIfDamaged(Throwable failure) {
+        StoreException known = StoreException.behind(failure);
+        if (known.kind() != StoreException.Kind.DAMAGED) {
+            throw known;
+        }
+        return false;
     }
 
     public void list(String folder, Consumer<List<String>> then) {
@@ -70,6 +96,7 @@ public final class StoreCalls {
 
     private final class Call<T> {
         private final long transferMs;
+        private final boolean isLarge;
         private final long startedMs = loop.nowMs();
         private final Consumer<T> then;
 
@@ -78,11 +105,13 @@ public final class StoreCalls {
 
         private long patienceMs = FIRST_PATIENCE_MS;
         private int sends;
+        private int unanswered;
 
         Call(Supplier<CompletableFuture<T>> request, int bytes, Consumer<T> then) {
             this.request = request;
             this.then = then;
             transferMs = bytes / BYTES_PER_MS;
+            isLarge = bytes >= ObjectStore.LARGE_BYTES;
         }
 
         void send() {
@@ -95,7 +124,20 @@ public final class StoreCalls {
                 repeatAfter(FIRST_PATIENCE_MS, number);
                 return;
             }
-            ObjectStore.then(request.get(), loop, this::succeed, failure -> {
+            boolean isSpare = isLarge && unanswered > 0;
+            if (isSpare && !spare.take(loop.nowMs())) {
+                repeatAfter(FIRST_PATIENCE_MS, number);
+                return;
+            }
+            unanswered++;
+            CompletableFuture<T> sent = request.get()
+                    .whenComplete((_, _) -> loop.execute(() -> {
+                        unanswered--;
+                        if (isSpare) {
+                            spare.giveBack();
+                        }
+                    }));
+            ObjectStore.then(sent, loop, this::succeed, failure -> {
                 onFailure.accept(String.valueOf(failure.getMessage()));
                 repeatAfter(Backoff.pauseMs(loop.nowMs() - startedMs, loop.random()), number);
             });

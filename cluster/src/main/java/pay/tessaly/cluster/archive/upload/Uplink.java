@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.Host;
@@ -38,12 +39,17 @@ public final class Uplink {
     final Executor worker;
     final Lease lease;
     final LogUploader log;
+    final PlacementWatch placements;
     final Map<Integer, Progress> progress = new ConcurrentHashMap<>();
+    /** By shard: see {@link Uploader#fault}. */
+    final Map<Integer, String> faults = new ConcurrentHashMap<>();
+
     private final Reactor first;
     private final ObjectStore store;
     private final Names names;
     private final Names.Epoch epoch;
     private final String probe;
+    private final SpareCopy spare = new SpareCopy();
     private volatile ArchiveSetting setting;
     private volatile @Nullable ArchiveSetting recorded;
     private volatile @Nullable Failure lastFailure;
@@ -59,6 +65,7 @@ public final class Uplink {
         probe = names.probe(run);
         lease = new Lease(first.loop(), store, names, setting.url(), this::noteFailure);
         log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting, run);
+        placements = new PlacementWatch(calls(first.loop(), () -> true), epoch);
     }
 
     void start() {
@@ -72,6 +79,11 @@ public final class Uplink {
         }
         lease.tick();
         log.probeIfIdle(probe);
+        if (setting.stage().waits()) {
+            log.renewHead();
+        }
+        placements.tick(first.view().newest());
+        first.view().archivedSettings().learn(placements.newest(), lease.validUntilMs());
         String problem = problem(first.loop().nowMs());
         if (problem.isEmpty()) {
             first.view().health().pass(HEALTH_CHECK);
@@ -103,7 +115,7 @@ public final class Uplink {
 
     /** Calls from one loop, which end when they are no longer wanted or the archive is turned off. */
     public StoreCalls calls(Loop loop, BooleanSupplier wanted) {
-        return new StoreCalls(loop, store, () -> !closed && wanted.getAsBoolean(), lease, this::noteFailure);
+        return new StoreCalls(loop, store, () -> !closed && wanted.getAsBoolean(), lease, spare, this::noteFailure);
     }
 
     private void noteFailure(String why) {
@@ -123,6 +135,16 @@ public final class Uplink {
                     : "the archive's store is slow, or doesn't answer";
         }
         return "";
+    }
+
+    /** Its {@link #problem}, or else what the store lacks of a shard that this node leads. */
+    public String complaint(long nowMs) {
+        return Stream.concat(
+                        Stream.of(problem(nowMs)),
+                        progress.keySet().stream().map(shard -> faults.getOrDefault(shard, "")))
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElse("");
     }
 
     /** How long the oldest entry on this node has waited, or the store has been silent. */

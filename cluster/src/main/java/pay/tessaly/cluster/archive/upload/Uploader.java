@@ -16,4 +16,9 @@ sealed interface Uploader permits ShardUploader, PlacementUploader {
     long archived();
 
     long historyLeft();
+
+    /** Why the archive lacks history that no wait for the store will bring, or empty. */
+    default String fault() {
+        return "";
+    }
 }

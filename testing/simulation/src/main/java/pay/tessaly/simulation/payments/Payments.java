@@ -2,9 +2,7 @@ package pay.tessaly.simulation.payments;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -51,8 +49,7 @@ public final class Payments implements Scenario {
     private final List<Reply> trialBalances = new ArrayList<>();
     private List<JsonNode> journal = List.of();
     private List<JsonNode> followedJournal = List.of();
-    private BiPredicate<OperationRecord, List<OperationRecord>> excused = (_, _) -> false;
-    private Map<String, Long> missingAtUs = Map.of();
+
     private boolean lookedForStragglers;
 
     public Payments(World world, long meanGapMs) {
@@ -73,18 +70,6 @@ public final class Payments implements Scenario {
                 () -> read(account(time.any(ACCOUNTS), time.any(Shoppers.CURRENCIES)), balanceReads));
         time.repeat(2000, world::isFaulty, () -> read("/v1/trial-balance", trialBalances));
         time.repeat(1000, world::isFaulty, follower::readOn);
-    }
-
-    /** @param operations picks, from all of the gateway's, those that the checks leave out */
-    public Payments excusing(BiPredicate<OperationRecord, List<OperationRecord>> operations) {
-        excused = operations;
-        return this;
-    }
-
-    /** No client may have seen any of these orders before its time, even if a repeat has made it again since. */
-    public Payments lacking(Map<String, Long> ordersAtUs) {
-        missingAtUs = ordersAtUs;
-        return this;
     }
 
     private static String account(String name, String currency) {
@@ -144,19 +129,10 @@ public final class Payments implements Scenario {
                 trialBalances,
                 journal,
                 followedJournal,
-                operations.stream()
-                        .filter(each -> !excused.test(each, operations))
-                        .toList(),
+                operations,
                 failedLate);
         CHECKS.forEach(check -> check.accept(evidence));
-        for (Resource resource : evidence.resources()) {
-            long lackedUs = missingAtUs.getOrDefault(resource.wish().id(), 0L);
-            Violation.unless(
-                    resource.wish().kind() != Resource.Kind.CHECKOUT
-                            || resource.sightings().stream().allMatch(seen -> seen.receivedUs() >= lackedUs),
-                    "the restore lost %s, which a client had seen",
-                    resource.wish());
-        }
+
         evidence.resources()
                 .forEach(resource -> time.count(
                         resource.wish().kind() + " "

@@ -30,6 +30,7 @@ public final class ArchiveOperator implements Foreground {
     private final Timeline time;
     private final Disk work;
     private long startedMs;
+    private boolean acceptsLoss;
 
     public ArchiveOperator(World world) {
         this.world = world;
@@ -48,6 +49,11 @@ public final class ArchiveOperator implements Foreground {
         return new Restored(id, open().takeOver(work, id, beforeSeal));
     }
 
+    /** As with {@code --accept-data-loss}, from now on. */
+    public void acceptLoss() {
+        acceptsLoss = true;
+    }
+
     public long liveClusterId() {
         return open().source().placement().clusterId();
     }
@@ -58,7 +64,11 @@ public final class ArchiveOperator implements Foreground {
 
     private ArchiveRestore open() {
         startedMs = time.nowMs();
-        return new ArchiveRestore(world.store().open(NAME, Runnable::run), MemoryStore.URL, null, this);
+        var restore = new ArchiveRestore(world.store().open(NAME, Runnable::run), MemoryStore.URL, null, this);
+        if (acceptsLoss) {
+            restore.acceptLoss();
+        }
+        return restore;
     }
 
     /** Starts new machines on the latest restore. Clients and the gateway then call only those, but the others are left running. */

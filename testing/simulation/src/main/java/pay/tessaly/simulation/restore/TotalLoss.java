@@ -14,8 +14,6 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.restore.RestoreException;
 import pay.tessaly.cluster.route.View;
-import pay.tessaly.gatewaysimulator.model.OperationRecord;
-import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.world.Machine;
@@ -42,7 +40,7 @@ public final class TotalLoss implements Scenario {
     private final Map<Machine, Long> sealedAtMs = new HashMap<>();
     private final List<Machine> replaced = new ArrayList<>();
     private final Set<String> authorized = new TreeSet<>();
-    private final Map<String, Long> missingAtUs = new HashMap<>();
+
     private boolean isStandby;
 
     /** The archive must be on. */
@@ -164,31 +162,12 @@ public final class TotalLoss implements Scenario {
         for (String id : ids) {
             world.client().insist("GET", "/v1/checkouts/" + id, "", reply -> {
                 left[0]--;
-                if (reply.status() == 404) {
-                    missingAtUs.put(id, reply.sentUs());
-                }
+                Violation.unless(reply.status() != 404, "the restore lost %s, which the gateway had heard of", id);
             });
         }
         Violation.unless(time.passUntil(() -> left[0] == 0, 60_000), "the standby answers no reads: %s", world);
         time.passMs(time.between(1, 5000));
         isStandby = false;
-    }
-
-    /**
-     * An order's first authorization doesn't wait for the archive. So one that nobody was told of can be lost with its cluster, and
-     * leave a hold that lapses.
-     */
-    public boolean isHoldOfUnansweredOrder(OperationRecord operation, List<OperationRecord> all) {
-        boolean is = operation.type() == OperationType.AUTHORIZATION
-                && missingAtUs.containsKey(operation.checkout())
-                && all.stream().noneMatch(other -> operation.id().equals(other.parent()));
-        time.count("holds of unanswered orders", is ? 1 : 0);
-        return is;
-    }
-
-    /** The orders that the restored cluster lacked, and when it was asked for each. */
-    public Map<String, Long> missingAtUs() {
-        return missingAtUs;
     }
 
     /** A machine that had yet to join knows of no archive. */

@@ -1,13 +1,9 @@
 package pay.tessaly.simulation.store;
 
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.gatewaysimulator.model.OperationRecord;
-import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryStore;
@@ -26,7 +22,7 @@ public final class EarlyLoss implements Scenario {
     private final World world;
     private final Timeline time;
     private final MemoryStore store;
-    private final Set<String> unknownOrders = new HashSet<>();
+
     private String onIn = "";
 
     public EarlyLoss(World world) {
@@ -63,27 +59,5 @@ public final class EarlyLoss implements Scenario {
         onIn = onIn.isEmpty() ? epoch.placement(placement.version()) : onIn;
         String next = store.objects().ceilingKey(onIn);
         return next != null && next.startsWith(epoch.placements());
-    }
-
-    @Override
-    public void inspect() {
-        for (OperationRecord operation : world.gateway().operations()) {
-            String checkout = operation.checkout();
-            if (operation.type() == OperationType.AUTHORIZATION
-                    && checkout != null
-                    && world.client()
-                                    .await("GET", "/v1/checkouts/" + checkout, "")
-                                    .status()
-                            == 404) {
-                unknownOrders.add(checkout);
-            }
-        }
-    }
-
-    /** An order's first authorization doesn't wait. Other checks see to it that no client was told of such an order. */
-    public boolean isHoldOfLostOrder(OperationRecord operation, List<OperationRecord> all) {
-        return operation.type() == OperationType.AUTHORIZATION
-                && unknownOrders.contains(operation.checkout())
-                && all.stream().noneMatch(other -> operation.id().equals(other.parent()));
     }
 }

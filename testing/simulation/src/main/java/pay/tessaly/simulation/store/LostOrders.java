@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
@@ -17,7 +20,7 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /**
- * A take-over loses orders that have their holds. Each id is then sent again, with the same card or another, while the holds'
+ * A copy of the store is taken over that lacks some orders which have their holds. Each id is then sent again, with the same card or another, while the holds'
  * callbacks arrive. Only the order with the same card may use the hold.
  */
 public final class LostOrders implements Scenario {
@@ -80,7 +83,9 @@ public final class LostOrders implements Scenario {
     private List<String> loseOrders() {
         Enabling.atOnce(world);
         world.gateway().setWeather(Weather.INSTANT);
-        world.store().delay(1500, 1500);
+        Map<String, byte[]> copy = Map.copyOf(world.store().objects());
+        Response down = new Response(503, Headers.NONE, new byte[0]);
+        world.gateway().intercept(request -> request.target().equals("/v1/captures") ? down : null);
         List<String> holds = new ArrayList<>();
         world.gateway().rewriteAnswers((request, answer) -> {
             if (request.target().equals("/v1/authorizations")) {
@@ -93,6 +98,9 @@ public final class LostOrders implements Scenario {
         }
         time.passMs(500);
         loseAllWithTheirUploads(world);
+        world.store().objects().clear();
+        world.store().objects().putAll(copy);
+        world.gateway().intercept(_ -> null);
         world.gateway().rewriteAnswers((_, answer) -> answer);
         Violation.unless(holds.size() >= ORDERS, "only %d orders have a hold", holds.size());
 

@@ -80,7 +80,7 @@ final class StoreSuites {
 
     private static List<Scenario> earlyLoss(World world) {
         EarlyLoss loss = new EarlyLoss(world);
-        Payments payments = new Payments(world, 50).excusing(loss::isHoldOfLostOrder);
+        Payments payments = new Payments(world, 50);
         return List.of(loss.strike(), payments);
     }
 

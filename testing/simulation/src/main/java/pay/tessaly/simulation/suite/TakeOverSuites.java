@@ -29,7 +29,7 @@ final class TakeOverSuites {
 
     static Stream<Suites.Listed> all() {
         return Stream.of(
-                listed("take-over", TakeOverSuites::payments, 10),
+                listed("take-over", (world, _) -> payments(world), 10),
                 listed("take-over-finance", (world, _) -> List.of(new FinanceTeam(world)), 2),
                 listed("take-over-books", (world, _) -> books(world), 1),
                 listed("take-over-carts", (world, _) -> List.of(Carts.atRandom(world)), 2),
@@ -93,9 +93,7 @@ final class TakeOverSuites {
         return List.of(new Discrepancies(world), subscribers);
     }
 
-    private static List<Scenario> payments(World world, TotalLoss loss) {
-        return List.of(new Payments(world, world.time().between(20, 300))
-                .excusing(loss::isHoldOfUnansweredOrder)
-                .lacking(loss.missingAtUs()));
+    private static List<Scenario> payments(World world) {
+        return List.of(new Payments(world, world.time().between(20, 300)));
     }
 }

@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.world;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,6 +32,11 @@ public final class MemoryStore {
     private Predicate<String> unreachableFrom = _ -> false;
     private Predicate<String> unwritable = _ -> false;
     private Predicate<String> unmountedAt = _ -> false;
+    private Predicate<String> unlisted = _ -> false;
+    private boolean showsPage;
+    private long bytesPerS = Long.MAX_VALUE;
+    private long linkFreeUs;
+    private long largeBytesSent;
     private long leastUs = 500;
     private long mostUs = 5_000;
     private double faultShare;
@@ -91,6 +98,27 @@ public final class MemoryStore {
         return () -> unmountedAt = _ -> false;
     }
 
+    /** Listings of these folders are empty. Returns what ends that. */
+    public Runnable hideFromListings(Predicate<String> folders) {
+        unlisted = folders;
+        return () -> unlisted = _ -> false;
+    }
+
+    /** A proxy answers every read with a page of its own. Returns what ends that. */
+    public Runnable showMaintenancePage() {
+        showsPage = true;
+        return () -> showsPage = false;
+    }
+
+    /** From now on large uploads queue for a link of this speed. */
+    public void limitLink(long perS) {
+        bytesPerS = perS;
+    }
+
+    public long largeBytesSent() {
+        return largeBytesSent;
+    }
+
     /** The store as the product sees it: under the key, with the computing done on this executor. */
     public ObjectStore open(String client, Executor worker) {
         return new EncryptedStore(plain(client), KEY, worker);
@@ -100,7 +128,7 @@ public final class MemoryStore {
         return new ObjectStore() {
             @Override
             public CompletableFuture<Void> put(String name, byte[] content) {
-                return write(client, name, () -> objects.put(name, content) == null)
+                return write(client, name, content.length, () -> objects.put(name, content) == null)
                         .thenAccept(_ -> {});
             }
 
@@ -108,11 +136,14 @@ public final class MemoryStore {
             public CompletableFuture<Boolean> putIfAbsent(String name, byte[] content) {
                 return ignoresConditions
                         ? put(name, content).thenApply(_ -> true)
-                        : write(client, name, () -> objects.putIfAbsent(name, content) == null);
+                        : write(client, name, content.length, () -> objects.putIfAbsent(name, content) == null);
             }
 
             @Override
             public CompletableFuture<Optional<byte[]>> get(String name) {
+                if (showsPage) {
+                    return call(client, "gets", () -> Optional.of("<html>Back soon</html>".getBytes(UTF_8)));
+                }
                 return call(
                         client, "gets", () -> Optional.ofNullable(unmountedAt.test(client) ? null : objects.get(name)));
             }
@@ -130,7 +161,10 @@ public final class MemoryStore {
 
             @Override
             public CompletableFuture<List<String>> list(String folder, String after) {
-                return call(client, "listings", () -> namesIn(folder.isEmpty() ? "" : folder + '/', after));
+                return call(
+                        client,
+                        "listings",
+                        () -> unlisted.test(folder) ? List.of() : namesIn(folder.isEmpty() ? "" : folder + '/', after));
             }
 
             @Override
@@ -148,6 +182,17 @@ public final class MemoryStore {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    private <T> CompletableFuture<T> write(String client, String name, int bytes, Supplier<T> effect) {
+        if (bytesPerS == Long.MAX_VALUE || bytes < ObjectStore.LARGE_BYTES) {
+            return write(client, name, effect);
+        }
+        largeBytesSent += bytes;
+        linkFreeUs = Math.max(linkFreeUs, time.nowUs()) + bytes * 1_000_000L / bytesPerS;
+        CompletableFuture<Boolean> arrived = new CompletableFuture<>();
+        time.afterUs(linkFreeUs - time.nowUs(), () -> arrived.complete(true));
+        return arrived.thenCompose(_ -> write(client, name, effect));
     }
 
     private <T> CompletableFuture<T> write(String client, String name, Supplier<T> effect) {

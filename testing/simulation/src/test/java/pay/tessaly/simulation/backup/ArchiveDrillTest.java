@@ -131,6 +131,7 @@ class ArchiveDrillTest {
         world.time().passMs(1000);
         List<String> log = namesWith(logOf(ledger));
         log.subList(log.size() - 5, log.size()).forEach(objects::remove);
+        namesWith("/head/").forEach(objects::remove);
 
         assertThatThrownBy(operator::drill).hasMessageContaining("the archive lacks its last objects");
     }

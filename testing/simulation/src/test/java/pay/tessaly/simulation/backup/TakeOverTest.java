@@ -200,33 +200,17 @@ class TakeOverTest {
     }
 
     @Test
-    void aLostOrderThatIsRepeatedUsesItsHold() {
-        loseAnOrderThatHasItsHold("tok");
-
-        shop.sell("c", "a");
-        assertThat(shop.made(OperationType.AUTHORIZATION)).hasSize(1);
-    }
-
-    @Test
-    void anOrderWithAnotherCardDoesNotUseThatHold() {
-        loseAnOrderThatHasItsHold("tok_other");
-
-        shop.order("c", "", "a");
-        world.time().passMs(60_000);
-        assertThat(shop.made(OperationType.CAPTURE))
-                .hasSizeLessThan(shop.made(OperationType.AUTHORIZATION).size());
-    }
-
-    private void loseAnOrderThatHasItsHold(String token) {
+    void anOrderThatIsLostUnansweredHasNoHoldToLeaveOrLend() {
         world.store().delay(1500, 1500);
         String order = """
                 {"shopper": "u", "currency": "USD", "payment_method": "%s", "legs": [{"seller": "a", "amount": 1000}]}""";
-        world.client().call("PUT", "/v1/checkouts/c", order.formatted(token), _ -> {});
+        world.client().call("PUT", "/v1/checkouts/c", order.formatted("tok_other"), _ -> {});
         world.time().passMs(500);
         LostOrders.loseAllWithTheirUploads(world);
         loseAllAndRestore();
-        assertThat(shop.made(OperationType.AUTHORIZATION)).hasSize(1);
+        assertThat(shop.made(OperationType.AUTHORIZATION)).isEmpty();
         assertThat(shop.call("GET", "/v1/checkouts/c", "").status()).isEqualTo(404);
+        shop.sell("c", "a");
     }
 
     private void loseAllAndRestore() {

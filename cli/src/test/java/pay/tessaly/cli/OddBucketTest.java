@@ -1,0 +1,98 @@
+package pay.tessaly.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cli.local.Authority;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.host.StoreException;
+import pay.tessaly.cluster.io.BucketStore;
+import pay.tessaly.http.Identity;
+import pay.tessaly.http.Trust;
+
+/** What a bucket's look-alikes, and the proxies before it, may answer. */
+class OddBucketTest {
+    private static final InetSocketAddress LOOPBACK = new InetSocketAddress("127.0.0.1", 0);
+
+    private final List<HttpServer> servers = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<html><body>Back soon</body></html>"})
+    void aStray200IsNoWriteAndNoEmptyFolder(String page) throws IOException {
+        ObjectStore store = serve(HttpServer.create(LOOPBACK, 0), exchange -> answer(exchange, 200, page));
+        for (CompletableFuture<?> call :
+                List.of(store.put("log/1", new byte[1]), store.putIfAbsent("sealed", new byte[1]), store.list("log"))) {
+            assertThatThrownBy(call::join).hasCauseInstanceOf(StoreException.class);
+        }
+    }
+
+    @Test
+    void aDeleteOfWhatIsGoneSucceeds() throws IOException {
+        ObjectStore store = serve(
+                HttpServer.create(LOOPBACK, 0),
+                exchange -> answer(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>"));
+        assertThat(store.delete("log/1")).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aPrivateAuthorityIsTrusted(@TempDir Path folder) throws Exception {
+        Authority authority = new Authority(folder);
+        Path issued = authority.issue("bucket", List.of("127.0.0.1"), Duration.ofDays(1));
+        HttpsServer server = HttpsServer.create(LOOPBACK, 0);
+        var keys = SslContextBuilder.forServer(
+                issued.resolve(Identity.CERTIFICATE).toFile(),
+                issued.resolve(Identity.KEY).toFile());
+        server.setHttpsConfigurator(new HttpsConfigurator(
+                ((JdkSslContext) keys.sslProvider(SslProvider.JDK).build()).context()));
+        Trust.add(authority.certificateFile());
+        assertThat(serve(server, exchange -> answer(exchange, 200, "x"))
+                        .get("opened")
+                        .join())
+                .isPresent();
+    }
+
+    private ObjectStore serve(HttpServer server, HttpHandler handler) {
+        servers.add(server);
+        server.createContext("/", handler);
+        server.start();
+        String scheme = server instanceof HttpsServer ? "https" : "http";
+        return new BucketStore(
+                "s3://tpay/x?endpoint=" + scheme + "://127.0.0.1:"
+                        + server.getAddress().getPort(),
+                Seaweed.CREDENTIALS);
+    }
+
+    private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+            exchange.getResponseBody().write(body.getBytes(UTF_8));
+        }
+    }
+}

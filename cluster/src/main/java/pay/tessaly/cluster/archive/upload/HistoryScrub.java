@@ -1,0 +1,119 @@
+package pay.tessaly.cluster.archive.upload;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.archive.layout.Segment;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.store.ShardFiles;
+
+/**
+ * Looks for segments that the store has lost or damaged, and writes them again from the leader's own history. Each round lists all
+ * of a shard's segments, and reads a few. What can't be mended, because it is evicted, is reported.
+ */
+final class HistoryScrub {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryScrub.class);
+    private static final long PAUSE_MS = ShardUploader.BASE_EVERY_MS;
+    private static final int READS_PER_ROUND = 8;
+
+    private final Uplink uplink;
+    private final Term term;
+    private final StoreCalls calls;
+    private final Loop loop;
+    private final ArrayDeque<Segment.Name> gaps = new ArrayDeque<>();
+    private final SequencedSet<Segment.Name> unread = new LinkedHashSet<>();
+    private List<Segment.Name> lost = List.of();
+    private List<Segment.Name> lostInRound = new ArrayList<>();
+    private long dueMs;
+
+    /** It starts anywhere, so that leaders which change often don't all read the same few. */
+    private long turn;
+
+    HistoryScrub(Uplink uplink, Term term, StoreCalls calls) {
+        this.uplink = uplink;
+        this.term = term;
+        this.calls = calls;
+        loop = term.reactor().loop();
+        dueMs = loop.nowMs() + PAUSE_MS;
+        turn = loop.wallMs();
+    }
+
+    /** @param storedUpTo the store has taken every segment before this position */
+    void tick(long storedUpTo) {
+        if (loop.nowMs() >= dueMs) {
+            dueMs = Long.MAX_VALUE;
+            calls.list(
+                    uplink.names().history(term.shard()),
+                    listing -> begin(Segment.Name.allIn(listing, term.shard()), storedUpTo));
+        }
+    }
+
+    private void begin(List<Segment.Name> listed, long storedUpTo) {
+        List<Segment.Name> segments =
+                listed.stream().filter(name -> name.to() <= storedUpTo).toList();
+        long reached = ShardFiles.START;
+        for (Segment.Name name : segments) {
+            noteGap(reached, name.from());
+            reached = Math.max(reached, name.to());
+        }
+        noteGap(reached, storedUpTo);
+        lost.stream().filter(segments::contains).forEach(unread::add);
+        for (int left = Math.min(READS_PER_ROUND, segments.size()); left > 0; left--) {
+            unread.add(segments.get(Math.floorMod(turn++, segments.size())));
+        }
+        lostInRound = new ArrayList<>();
+        goOn();
+    }
+
+    private void noteGap(long from, long to) {
+        if (from < to) {
+            gaps.add(new Segment.Name(term.shard(), from, to));
+        }
+    }
+
+    private void goOn() {
+        if (!gaps.isEmpty()) {
+            term.guard().execute(() -> mend(gaps.remove()));
+        } else if (!unread.isEmpty()) {
+            Segment.Name name = unread.removeFirst();
+            calls.isIntact(name.in(uplink.names()), isIntact -> {
+                if (!isIntact) {
+                    gaps.add(name);
+                }
+                goOn();
+            });
+        } else {
+            lost = lostInRound;
+            dueMs = loop.nowMs() + PAUSE_MS;
+        }
+    }
+
+    private void mend(Segment.Name gap) {
+        term.store()
+                .readRecords(
+                        gap.from(), Segment.limit(gap.from(), uplink.setting().segmentBytes()), records -> {
+                            if (records == null) {
+                                lostInRound.add(gap);
+                                goOn();
+                                return;
+                            }
+                            Segment segment = new Segment(gap.from(), records);
+                            String name = segment.name(term.shard()).in(uplink.names());
+                            LOG.warn("the archive's store has lost or damaged {}, so it is written again", name);
+                            noteGap(segment.to(), gap.to());
+                            calls.put(name, segment.toBytes(), this::goOn);
+                        });
+    }
+
+    /** What the last round couldn't mend, or empty. */
+    String fault() {
+        return lost.isEmpty()
+                ? ""
+                : "the store has lost or damaged " + lost.getFirst().in(uplink.names())
+                        + ", which the shard's leader can't write again; no restore works until it is put back";
+    }
+}

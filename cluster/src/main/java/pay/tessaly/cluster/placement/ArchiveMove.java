@@ -1,0 +1,82 @@
+package pay.tessaly.cluster.placement;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
+
+/**
+ * The settings by which a cluster starts a new archive, and leaves its last. Their names start with the archive's, so that they are
+ * revised with it.
+ */
+public final class ArchiveMove {
+    /** The setting with which the newest archive's uploads begin. */
+    private static final String START = ArchiveSetting.NAME + "-start";
+
+    /** The stores that have yet to record that another archive has taken their place, one a line. */
+    private static final String LEFT = ArchiveSetting.NAME + "-left";
+
+    private static final int MAX_LEFT = 16;
+
+    private ArchiveMove() {}
+
+    /** An archive that payments wait for is left by way of {@link ArchiveSetting.Stage#OPENING}, so that it stays whole. */
+    public static Map<String, String> to(ArchiveSetting start, Placement placement) {
+        ArchiveSetting old = ArchiveSetting.of(placement);
+        boolean opensFirst =
+                old != null && old.stage().waits() && placement.featureLevel().atLeast(FeatureLevel.V0_6);
+        Map<String, String> changes = new TreeMap<>(
+                Tiering.replacing(placement, opensFirst ? start.at(ArchiveSetting.Stage.OPENING) : start));
+        changes.put(START, start.value());
+        changes.putAll(leaving(
+                Stream.concat(Stream.ofNullable(old).map(ArchiveSetting::url), leftStores(placement).stream()),
+                start.url(),
+                placement));
+        return changes;
+    }
+
+    /** Null unless a new archive began with the present epoch. */
+    private static @Nullable ArchiveSetting start(Placement placement, ArchiveSetting.Stage ifAt) {
+        ArchiveSetting now = ArchiveSetting.of(placement);
+        ArchiveSetting start = ArchiveSetting.under(START, placement);
+        return now != null && start != null && now.stage() == ifAt && now.epoch() == start.epoch() ? start : null;
+    }
+
+    /** The new archive that begins as soon as the uploads to the last have ended, if any. */
+    public static @Nullable ArchiveSetting upcoming(Placement placement) {
+        return start(placement, ArchiveSetting.Stage.OPENING);
+    }
+
+    /** Whether the archive is so new that nothing which its store had before can be relied on. */
+    public static boolean isCopying(Placement placement) {
+        ArchiveSetting now = ArchiveSetting.of(placement);
+        return (now != null && now.stage() == ArchiveSetting.Stage.COPYING)
+                || start(placement, ArchiveSetting.Stage.CATCHING_UP) != null;
+    }
+
+    /** Their addresses, the latest first. */
+    public static List<String> leftStores(Placement placement) {
+        return Tiering.Store.allUnder(LEFT, placement)
+                .filter(store -> store.clusterId() == placement.clusterId())
+                .map(Tiering.Store::url)
+                .toList();
+    }
+
+    /** The change for a store that needs no further word. */
+    public static Map<String, String> doneWith(String url, Placement placement) {
+        return leaving(leftStores(placement).stream(), url, placement);
+    }
+
+    private static Map<String, String> leaving(Stream<String> urls, String except, Placement placement) {
+        return Map.of(
+                LEFT,
+                urls.filter(url -> !url.equals(except))
+                        .distinct()
+                        .limit(MAX_LEFT)
+                        .map(url -> new Tiering.Store(placement.clusterId(), url).value())
+                        .collect(Collectors.joining("\n")));
+    }
+}

@@ -1,0 +1,79 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryStore;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+
+/** What the tests of a troubled archive share: a shop, its store, and an operator. */
+abstract class ArchivedShop {
+    final Shop shop = new Shop();
+    final World world = shop.world;
+    final Timeline time = world.time();
+    final MemoryStore store = world.store();
+    final ArchiveOperator operator = new ArchiveOperator(world);
+    private int sales;
+
+    void sell(int count) {
+        IntStream.range(0, count).forEach(_ -> shop.sell("c" + sales++, "a"));
+    }
+
+    void assertRestoresAll() {
+        operator.loseAllAndRestore();
+        assertThat(shop.payable("a")).isEqualTo(sales * 1000L);
+    }
+
+    List<String> objectsIn(String folder) {
+        return store.objects().keySet().stream()
+                .filter(name -> name.contains(folder))
+                .toList();
+    }
+
+    /** The store loses the first segment of the checkout shard, or damages it. */
+    void spoilOldHistory(boolean isLost) {
+        store.objects().compute(objectsIn("/history/1/").getFirst(), (_, _) -> isLost ? null : new byte[100]);
+    }
+
+    Reply replaceBy(String url, boolean waits) {
+        return shop.call(
+                "PUT", Enabling.PATH, "{\"url\": \"%s\", \"replace\": true, \"wait\": %b}".formatted(url, waits));
+    }
+
+    void trail(String untilState) {
+        shop.call("PUT", Enabling.PATH, Enabling.waiting(false));
+        awaitState(untilState);
+    }
+
+    JsonNode status() {
+        return world.client().get(Enabling.PATH);
+    }
+
+    void awaitState(String state) {
+        for (int looks = 0; looks < 300 && !status().path("state").asString().equals(state); looks++) {
+            time.passMs(200);
+        }
+        assertThat(status().path("state").asString()).as("%s", status()).isEqualTo(state);
+    }
+
+    void restartAll() {
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+    }
+
+    /** The first answer, even if a client would try again. */
+    Reply once(String method, String path) {
+        List<Reply> replies = new ArrayList<>();
+        world.client().call(method, path, "", replies::add);
+        time.passUntil(() -> !replies.isEmpty(), 60_000);
+        return replies.getFirst();
+    }
+}
