@@ -1,5 +1,6 @@
 package pay.tessaly.api;
 
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -54,7 +55,32 @@ final class CardNumbers {
     private static final Pattern SPACE =
             Pattern.compile("(\\p{Pd}?([\\s\\p{Z}\\p{Cf}]|%2\\p{XDigit}|%3[ABDabd]|\\\\[nrt]))++\\p{Pd}?");
 
+    /** A whole run of digits in three or more groups with one kind of mark, or a number and its expiry with nothing between. */
+    private static final Pattern RARER_FORM = Pattern.compile("(?<![\\w.+-]|[0-9][ ,/])(?:"
+            + "(?<groups>[0-9]{4}(?<mark>[,/])(?:[0-9]{6}\\k<mark>[0-9]{5}|[0-9]{4}(?:\\k<mark>[0-9]{4}){2})"
+            + "|[0-9](?:[ -][0-9]){14,15}|[0-9]{2}(?: [0-9]{2}){7}|[0-9]{3}(?: [0-9]{3}){4}(?: [0-9])?"
+            + "|[0-9]{4}(?: ?[0-9]{4}){3})"
+            + "|(?<dated>3[47][0-9]{13}|[0-9]{16})(?:0[1-9]|1[0-2])[23][0-9](?:[0-9]{3,4})?"
+            + ")(?!\\w|[ .,/-][0-9]{3})");
+
     private CardNumbers() {}
+
+    /** Release 0.5 found these only after a word such as "card". */
+    static boolean occursInRarerForm(String written) {
+        if (written.length() < MIN_DIGITS || !hasEnoughDigits(written)) {
+            return false;
+        }
+        return RARER_FORM
+                .matcher(plain(written))
+                .results()
+                .anyMatch(
+                        form -> isCard(Objects.requireNonNullElse(form.group("groups"), form.group("dated")), COMMON));
+    }
+
+    /** Only where a token belongs, since barcodes have 13 digits too. */
+    static boolean isShortVisa(String token) {
+        return token.length() == 13 && token.matches("4[0-9]{12}") && passesLuhn(token);
+    }
 
     static boolean occursIn(String text) {
         return occursIn(text, false);

@@ -22,7 +22,9 @@ public final class Requesters {
     /** It has no actor while a node of an earlier release may have to read it. */
     public static Requester of(Exchange exchange) {
         String header = exchange.request().headers().get(ACTOR);
-        return Requester.of(exchange.keyName(), header == null || !isKept(exchange) ? "" : actor(header.strip()));
+        return Requester.of(
+                exchange.keyName(),
+                header == null || !isKept(exchange) ? "" : actor(header.strip(), new CardCheck(exchange)));
     }
 
     /** For a command that has no place for who asked. */
@@ -58,12 +60,12 @@ public final class Requesters {
         return utf8.indexOf('\uFFFD') < 0 ? utf8 : header;
     }
 
-    private static String actor(String header) {
+    private static String actor(String header, CardCheck cards) {
         String actor = Valid.text("Tpay-Actor", decoded(header), MAX_ACTOR_CHARS);
         if (actor.chars().anyMatch(Character::isISOControl)) {
             throw Problem.invalid("Tpay-Actor", "must have no control character");
         }
-        Valid.requireNoCardNumber("Tpay-Actor", actor);
+        cards.text("Tpay-Actor", actor);
         return actor;
     }
 }

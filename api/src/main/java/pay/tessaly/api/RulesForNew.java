@@ -63,9 +63,9 @@ public record RulesForNew(Exchange exchange, Shard shard, Encodable query) {
         then.accept(() -> {});
     }
 
-    /** A caller takes a 422 for final, while a node of an earlier release may yet accept another copy. */
+    /** A caller takes a 422 for final, while a node of an earlier release may yet accept another copy. Later rules wait for their own level. */
     private Problem forEveryCopy(Problem refusal) {
-        return exchange.placement().featureLevel().atLeast(FeatureLevel.LATEST)
+        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)
                 ? refusal
                 : Problem.unavailable(
                         refusal.getMessage() + ". Until the upgrade is over, an older node may still take it");

@@ -86,15 +86,6 @@ public final class Valid {
         return text(field, text, MAX_REASON_CHARS);
     }
 
-    /** For any free text that is kept, and for the ids that a shop chooses. */
-    public static void requireNoCardNumber(String field, String text) {
-        if (CardNumbers.occursIn(text)) {
-            throw Problem.invalid(
-                    field,
-                    "looks like a card number, which must never be stored; if it is an id, give it a prefix such as id-");
-        }
-    }
-
     private static boolean isUnicode(String text) {
         for (int i = 0; i < text.length(); i++) {
             if (Character.isSurrogate(text.charAt(i))) {
@@ -109,11 +100,5 @@ public final class Valid {
             throw Problem.invalid(field, "must not be empty");
         }
         return text(field, text, MAX_TOKEN_CHARS);
-    }
-
-    public static void requireToken(String field, String paymentMethod) {
-        if (CardNumbers.occursInToken(paymentMethod)) {
-            throw Problem.invalid(field, "looks like a card number; send the gateway's token instead");
-        }
     }
 }

@@ -125,6 +125,28 @@ class CardNumbersTest {
         assertThat(CardNumbers.occursIn(number)).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "42424242424242421230",
+                "3782822463100051230",
+                "paid with 42424242424242421228123",
+                "42 42 42 42 42 42 42 42",
+                "4 2 4 2 4 2 4 2 4 2 4 2 4 2 4 2",
+                "378 282 246 310 005",
+                "4242,4242,4242,4242",
+                "4242/4242/4242/4242 12/30",
+                "3782,822463,10005",
+                "4242 4242 42424242"
+            })
+    void aCommonCardIsFoundInRarerFormsToo(String text) {
+        assertThat(CardNumbers.occursInRarerForm(text)).isTrue();
+    }
+
+    private static boolean isRefused(String text) {
+        return CardNumbers.occursIn(text) || CardNumbers.occursInRarerForm(text);
+    }
+
     @Test
     void aTokenOfDigitsPassesIfNoSchemeBeginsSo() {
         assertThat(LongStream.range(0, 10).mapToObj(last -> "841599548723410" + last))
@@ -134,7 +156,7 @@ class CardNumbersTest {
     @ParameterizedTest
     @ValueSource(longs = {1_799_318_400_000L, 1_799_318_400_000_000L, 20_270_107_104_500L})
     void timesPassWhateverTheirLastDigit(long time) {
-        assertThat(LongStream.range(time, time + 10).mapToObj(Long::toString)).noneMatch(CardNumbers::occursIn);
+        assertThat(LongStream.range(time, time + 10).mapToObj(Long::toString)).noneMatch(CardNumbersTest::isRefused);
     }
 
     @Test
@@ -165,7 +187,7 @@ class CardNumbersTest {
         assertThat(LongStream.range(0, 20_000)
                         .mapToObj(step -> LocalDateTime.of(2026, 1, 1, 0, 0).plus(Duration.ofMillis(step * 7_654_321)))
                         .map(DateTimeFormatter.ofPattern(form, Locale.ROOT)::format))
-                .noneMatch(CardNumbers::occursIn);
+                .noneMatch(CardNumbersTest::isRefused);
     }
 
     @ParameterizedTest
@@ -200,7 +222,7 @@ class CardNumbersTest {
                 "36############",
                 "4##################",
                 "5#################",
-                "4###################",
+                "4#################9#",
                 "35#############",
                 "270108##########",
                 "order-4###############",
@@ -218,7 +240,7 @@ class CardNumbersTest {
         Pattern digit = Pattern.compile("#");
         assertThat(Stream.generate(() -> digit.matcher(form).replaceAll(_ -> Integer.toString(random.nextInt(10))))
                         .limit(5000))
-                .noneMatch(CardNumbers::occursIn);
+                .noneMatch(CardNumbersTest::isRefused);
     }
 
     @Test
@@ -250,6 +272,6 @@ class CardNumbersTest {
                         .flatMap(number -> Stream.of(
                                 "call +49151" + Math.floorMod(number, 100_000_000),
                                 "a%015x%016x".formatted(number >>> 4, random.nextLong()))))
-                .noneMatch(CardNumbers::occursIn);
+                .noneMatch(CardNumbersTest::isRefused);
     }
 }

@@ -1,7 +1,10 @@
 package pay.tessaly.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
@@ -29,6 +33,9 @@ public final class Trust {
 
     /** Shared, since making one reads every authority, which is too slow to repeat on an event loop. */
     private static final Map<Protocol, SslContext> CONTEXTS = new ConcurrentHashMap<>();
+
+    private static final Pattern OTHER_BLOCK =
+            Pattern.compile("(?s)-----BEGIN ([A-Z0-9 ]*(?:KEY|PARAMETERS))-----.*?-----END \\1-----\\s*");
 
     private Trust() {}
 
@@ -80,7 +87,13 @@ public final class Trust {
 
     /** @throws IllegalArgumentException unless the file has at least one */
     public static List<X509Certificate> certificates(Path file) {
-        try (InputStream in = Files.newInputStream(file)) {
+        try {
+            byte[] all = Files.readAllBytes(file);
+            // The JDK would try to read a key beside them as a certificate.
+            InputStream in = new ByteArrayInputStream(OTHER_BLOCK
+                    .matcher(new String(all, ISO_8859_1))
+                    .replaceAll("")
+                    .getBytes(ISO_8859_1));
             List<X509Certificate> found = CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
                     .map(X509Certificate.class::cast)
                     .toList();

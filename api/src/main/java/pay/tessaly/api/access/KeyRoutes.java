@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.ApiKey;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -49,6 +50,7 @@ public final class KeyRoutes {
         exchange.key().limits().requireNone("make other keys");
         Fields body = exchange.body(Set.of("name", "scope", "expires_at", "max_amount"));
         String name = body.id("name");
+        new CardCheck(exchange).newlyChecked("name", name);
         Scope scope = Scope.of(body.text("scope"));
         if (scope == null) {
             throw body.invalid("scope", "must be checkout, support, finance, read-only, export, metrics or admin");

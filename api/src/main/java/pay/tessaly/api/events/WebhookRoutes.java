@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -48,6 +49,9 @@ public record WebhookRoutes(Seal seal) {
     private void put(Exchange exchange) {
         String id = exchange.id(3, "id");
         Fields body = exchange.body(Set.of("url", "types", "secret"));
+        if (!exchange.placement().settings().containsKey(Webhook.settingName(id))) {
+            new CardCheck(exchange).newlyChecked("id", id);
+        }
         URI url = url(body);
         if (url.getHost() == null) {
             // An older node can't call a host such as one with an underscore.

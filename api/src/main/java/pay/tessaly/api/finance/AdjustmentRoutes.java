@@ -58,16 +58,20 @@ public final class AdjustmentRoutes {
                 .from(Origin.by(Requester.of("", Requesters.of(exchange).actor())));
         exchange.key().limits().require(entry.currency(), amount.amount());
         Shard shard = Ledgers.of(exchange, seller);
-        Ledgers.checkReason(
+        Ledgers.checkTexts(
                 exchange,
                 shard,
-                Subject.ADJUSTMENT.of(seller, id),
+                Subject.ADJUSTMENT,
+                seller,
+                id,
                 adjustment.reason(),
                 saved -> requireNonNull(PlacedEntry.read(saved).posted().entry().adjustment())
                         .reason(),
                 () -> {
                     // Only finance knows what the lost cluster adjusted, so until the resume its word counts.
+                    // Release 0.4 kept no count of the tax that adjustments take.
                     if (adjustment.debit() == Account.TAX
+                            && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)
                             && RecoveryStage.of(exchange.placement()).hasResumed()) {
                         postIfKnown(exchange, entry, () -> claimTax(exchange, entry));
                     } else {
@@ -102,7 +106,7 @@ public final class AdjustmentRoutes {
     }
 
     private static void claimTax(Exchange exchange, Entry entry) {
-        exchange.requireLevel(FeatureLevel.V0_5);
+
         new TaxWithdrawal(exchange, entry.currency(), reading -> new FinanceCommand.ClaimTax(entry, reading))
                 .ask(answer -> {
                     Verdict verdict = TaxWithdrawal.verdict(answer);

@@ -38,10 +38,12 @@ public record HoldRoutes(boolean forAll) {
     private void place(Exchange exchange) {
         String reason = Ledgers.reason(exchange.body(Set.of("reason")));
         var place = new FinanceCommand.PlaceHold(seller(exchange), id(exchange), reason, exchange.keyName());
-        Ledgers.checkReason(
+        Ledgers.checkTexts(
                 exchange,
                 shard(exchange),
-                Subject.HOLD.of(place.seller(), place.id()),
+                Subject.HOLD,
+                place.seller(),
+                place.id(),
                 reason,
                 saved -> Hold.read(saved).reason(),
                 () -> write(exchange, place));

@@ -1,8 +1,10 @@
 package pay.tessaly.api.finance;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -20,6 +22,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.statement.LedgerQuery;
@@ -66,19 +69,32 @@ final class Ledgers {
         return reason;
     }
 
-    /** @param savedReason reads it from what the query finds */
-    static void checkReason(
+    /**
+     * Keeps card numbers out of a seller's new hold or adjustment.
+     *
+     * @param savedReason reads it from what is saved
+     */
+    static void checkTexts(
             Exchange exchange,
             Shard shard,
-            FinanceQuery query,
+            Subject subject,
+            String seller,
+            String id,
             String reason,
             Function<Decoder, String> savedReason,
             Runnable then) {
-        new RulesForNew(exchange, shard, new Query.OfFinance(query))
-                .check(
-                        () -> Valid.requireNoCardNumber("reason", reason),
-                        saved -> savedReason.apply(saved).equals(reason),
-                        then);
+        CardCheck cards = new CardCheck(exchange);
+        cards.sellers(
+                List.of(seller),
+                ofSeller -> new RulesForNew(exchange, shard, new Query.OfFinance(subject.of(seller, id)))
+                        .check(
+                                () -> {
+                                    cards.text("reason", reason);
+                                    cards.newlyChecked("id", id);
+                                    ofSeller.run();
+                                },
+                                saved -> savedReason.apply(saved).equals(reason),
+                                then));
     }
 
     /** Whether a parameter with two values has the second. */

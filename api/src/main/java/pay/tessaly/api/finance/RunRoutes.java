@@ -3,6 +3,7 @@ package pay.tessaly.api.finance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.GatewayJson;
@@ -54,7 +55,10 @@ public final class RunRoutes {
 
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.RUN.of(id)))
                 .check(
-                        () -> requirePayer(exchange, terms),
+                        () -> {
+                            new CardCheck(exchange).newlyChecked("id", id);
+                            requirePayer(exchange, terms);
+                        },
                         _ -> true,
                         () -> write(exchange, new FinanceCommand.StartRun(id, terms)));
     }
@@ -159,6 +163,7 @@ public final class RunRoutes {
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.SCHEDULE.of(id)))
                 .check(
                         () -> {
+                            new CardCheck(exchange).newlyChecked("id", id);
                             requireTimesIfRestored(exchange, body);
                             requirePayer(exchange, plan.terms());
                         },

@@ -3,15 +3,18 @@ package pay.tessaly.api.finance;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
@@ -36,6 +39,14 @@ public final class TaxRoutes {
         String currency = body.currency("currency");
         long amount = body.amount("amount");
         exchange.key().limits().require(currency, amount);
+        new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.REMITTANCE.of(id)))
+                .check(
+                        () -> new CardCheck(exchange).newlyChecked("id", id),
+                        _ -> true,
+                        () -> remit(exchange, id, currency, amount));
+    }
+
+    private static void remit(Exchange exchange, String id, String currency, long amount) {
         RecoveryStage stage = RecoveryStage.of(exchange.placement());
         new TaxWithdrawal(exchange, currency, reading -> {
                     // Only finance knows what the lost cluster remitted. Until the resume its word counts, and until

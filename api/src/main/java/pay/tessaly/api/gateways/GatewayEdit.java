@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.BySettings;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -38,6 +39,9 @@ final class GatewayEdit {
     GatewayEdit(Exchange exchange, GatewayLinks links) {
         this.links = links;
         name = exchange.id(3, "name");
+        if (GatewayRoster.of(exchange.placement()).named(name) == null) {
+            new CardCheck(exchange).newlyChecked("name", name);
+        }
         body = exchange.body(FIELDS);
         json = exchange.request().body();
         url = body.has("url") ? url(body, links.flags().allowsPlainText()) : null;

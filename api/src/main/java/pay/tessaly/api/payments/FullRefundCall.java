@@ -3,6 +3,7 @@ package pay.tessaly.api.payments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.FundingJson;
@@ -12,7 +13,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Scope;
-import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
@@ -63,11 +63,12 @@ public final class FullRefundCall {
         Fields body = Fields.parseIfAny(exchange, Set.of("seller", FundingJson.PLATFORM, "refund_reason", "metadata"));
         String seller = body.has("seller") || body.has(FundingJson.PLATFORM) ? FundingJson.party(body) : "";
         RefundNote note = Notes.ofRefund(exchange, body);
+        CardCheck cards = new CardCheck(exchange);
         new RulesForNew(exchange, shard(), new Query.Find(FullRefund.key(checkout, id), Query.Until.NOW, 0))
                 .checkPayment(
                         () -> {
-                            Valid.requireNoCardNumber("id", id);
-                            Notes.requireNoCardNumber(note);
+                            cards.text("id", id);
+                            Notes.requireNoCardNumber(note, cards);
                         },
                         saved -> Notes.isSaved(
                                 note, FullRefund.Shown.read(saved).refund().note()),

@@ -3,9 +3,9 @@ package pay.tessaly.api.payments;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.FundingJson;
-import pay.tessaly.api.Valid;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
@@ -62,10 +62,14 @@ final class LegFields {
     }
 
     /** A gift card's own number would make an account of its own, and be kept for ever. */
-    static void requireNoCardNumber(Order order) {
+    static void requireNoCardNumber(Order order, CardCheck cards) {
+        order.legs().stream()
+                .map(Order.Leg::seller)
+                .filter(Party::isPlatform)
+                .forEach(party -> cards.newlyChecked("platform", Party.nameOf(party)));
         for (int leg = 0; order.hasFunding() && leg < order.legCount(); leg++) {
             for (Funding.Share share : order.legs().get(leg).funding().shares()) {
-                Valid.requireNoCardNumber("a source in legs[" + leg + "].funding", share.source());
+                cards.text("a source in legs[" + leg + "].funding", share.source());
             }
         }
     }

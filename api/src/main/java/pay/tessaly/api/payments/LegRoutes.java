@@ -3,13 +3,17 @@ package pay.tessaly.api.payments;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Scope;
-import pay.tessaly.api.Valid;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LegTerms;
@@ -36,16 +40,19 @@ public final class LegRoutes {
             return;
         }
         LegTerms terms = exchange.request().body().length == 0 ? LegTerms.WHOLE : terms(exchange.body(TERMS));
-        var capture = new CheckoutCommand.CaptureLeg(exchange.target().segment(3), seller, terms);
-        call.checkIfNew(
-                () -> Valid.requireNoCardNumber("id", terms.id()),
-                saved -> hasCapture(saved, terms.id()),
-                () -> CheckoutLimit.check(
-                        exchange,
-                        checkout -> terms.amount() == LegTerms.UNSET
-                                ? CheckoutLimit.legOf(checkout, seller)
-                                : terms.amount(),
-                        () -> call.write(capture)));
+        String id = exchange.target().segment(3);
+        Shard shard = exchange.placement().owner(ShardKinds.CHECKOUT, id);
+        var find = new Query.Find(id, Query.Until.NOW, 0);
+        var capture = new CheckoutCommand.CaptureLeg(id, seller, terms);
+        Runnable save = () -> new RulesForNew(exchange, shard, find)
+                .check(
+                        () -> new CardCheck(exchange).newlyChecked("id", terms.id()),
+                        saved -> hasCapture(Checkout.read(id, saved), terms.id()),
+                        () -> call.write(capture));
+        CheckoutLimit.check(
+                exchange,
+                checkout -> terms.amount() == LegTerms.UNSET ? CheckoutLimit.legOf(checkout, seller) : terms.amount(),
+                save);
     }
 
     private static boolean hasCapture(Checkout checkout, String id) {

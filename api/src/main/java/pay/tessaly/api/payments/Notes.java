@@ -3,6 +3,7 @@ package pay.tessaly.api.payments;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -38,16 +39,16 @@ final class Notes {
         return new Metadata(pairs);
     }
 
-    static void requireNoCardNumber(Metadata metadata) {
+    static void requireNoCardNumber(Metadata metadata, CardCheck cards) {
         metadata.forEach((name, value) -> {
-            Valid.requireNoCardNumber("metadata", name);
-            Valid.requireNoCardNumber("metadata." + name, value);
+            cards.text("metadata", name);
+            cards.text("metadata." + name, value);
         });
     }
 
-    static void requireNoCardNumber(RefundNote note) {
-        Valid.requireNoCardNumber("refund_reason", note.reason());
-        requireNoCardNumber(note.metadata());
+    static void requireNoCardNumber(RefundNote note, CardCheck cards) {
+        cards.text("refund_reason", note.reason());
+        requireNoCardNumber(note.metadata(), cards);
     }
 
     /** Whether the two say the same, whichever keys sent them. */

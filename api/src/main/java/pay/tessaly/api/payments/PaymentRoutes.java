@@ -2,6 +2,7 @@ package pay.tessaly.api.payments;
 
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.FundingJson;
@@ -23,6 +24,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.checkout.ThreeDSecure;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
@@ -116,21 +118,31 @@ public final class PaymentRoutes {
         if (exchange.key().limits().hasMaxAmounts()) {
             exchange.key().limits().require(order.currency(), order.grossTotal());
         }
-        call.checkIfNew(
-                () -> {
-                    Valid.requireInUse("currency", order.currency());
-                    Valid.requireNoCardNumber("id", exchange.target().segment(3));
-                    Valid.requireNoCardNumber("shopper", order.shopper());
-                    Valid.requireToken("payment_method", order.paymentMethod());
-                    methods.forEach(method -> Valid.requireToken("a token of " + GatewayJson.METHODS, method.token()));
-                    Notes.requireNoCardNumber(order.metadata());
-                    LegFields.requireNoCardNumber(order);
-                },
-                saved -> saved.order().meansSameAs(order),
-                () -> call.write(
-                        new CheckoutCommand.Submit(
-                                exchange.target().segment(3), order, originOfOrder(exchange, methods), false),
-                        resent));
+        CardCheck cards = new CardCheck(exchange);
+        Runnable rules = () -> {
+            Valid.requireInUse("currency", order.currency());
+            cards.text("id", exchange.target().segment(3));
+            cards.text("shopper", order.shopper());
+            cards.token("payment_method", order.paymentMethod());
+            methods.forEach(method -> cards.token("a token of " + GatewayJson.METHODS, method.token()));
+            Notes.requireNoCardNumber(order.metadata(), cards);
+            LegFields.requireNoCardNumber(order, cards);
+            ThreeDSecure allowed = order.threeDSecure();
+            if (allowed != null) {
+                cards.newlyChecked("return_url", allowed.returnUrl());
+            }
+        };
+        var submit = new CheckoutCommand.Submit(
+                exchange.target().segment(3), order, originOfOrder(exchange, methods), false);
+        cards.sellers(
+                order.legs().stream().map(Order.Leg::seller).toList(),
+                ofSellers -> call.checkIfNew(
+                        () -> {
+                            rules.run();
+                            ofSellers.run();
+                        },
+                        saved -> saved.order().meansSameAs(order),
+                        () -> call.write(submit, resent)));
     }
 
     private static Order order(Exchange exchange, Fields body) {
@@ -172,10 +184,11 @@ public final class PaymentRoutes {
                 allocation(body),
                 Notes.ofRefund(exchange, body));
         exchange.requireLevel(asked.since());
+        CardCheck cards = new CardCheck(exchange);
         call.checkIfNew(
                 () -> {
-                    Valid.requireNoCardNumber("id", exchange.target().segment(5));
-                    Notes.requireNoCardNumber(asked.note());
+                    cards.text("id", exchange.target().segment(5));
+                    Notes.requireNoCardNumber(asked.note(), cards);
                 },
                 saved -> Notes.isSaved(asked.note(), saved.note()),
                 () -> CheckoutLimit.check(exchange, _ -> asked.amount(), () -> call.write(asked, resent)));
@@ -204,17 +217,24 @@ public final class PaymentRoutes {
                 .readableAt(exchange.placement().featureLevel());
         GatewayNumber wanted = GatewayJson.wanted(exchange, body);
         int shard = exchange.placement().owner(ShardKinds.LEDGER, seller).id();
-        call.checkIfNew(
-                () -> Valid.requireNoCardNumber("id", id),
-                _ -> true,
-                () -> OtherHoldings.read(
-                        exchange.reactor(),
-                        shard,
-                        currency,
-                        elsewhere -> exchange.run(() -> {
-                            var asked = new LedgerCommand.PayOut(seller, id, currency, amount, origin, elsewhere);
-                            call.write(wanted.isRecorded() ? asked.at(wanted) : asked, resent);
-                        })));
+        CardCheck cards = new CardCheck(exchange);
+        cards.sellers(
+                List.of(seller),
+                ofSeller -> call.checkIfNew(
+                        () -> {
+                            cards.text("id", id);
+                            ofSeller.run();
+                        },
+                        _ -> true,
+                        () -> OtherHoldings.read(
+                                exchange.reactor(),
+                                shard,
+                                currency,
+                                elsewhere -> exchange.run(() -> {
+                                    var asked =
+                                            new LedgerCommand.PayOut(seller, id, currency, amount, origin, elsewhere);
+                                    call.write(wanted.isRecorded() ? asked.at(wanted) : asked, resent);
+                                }))));
     }
 
     /** With the gateway that it prefers. The shard's leader may choose another. */

@@ -2,6 +2,7 @@ package pay.tessaly.api.reconcile;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -70,7 +71,7 @@ final class BreakResolution {
     void run() {
         new RulesForNew(exchange, id.shard(), new ReconcileQuery.FindBreak(id.number()))
                 .check(
-                        () -> Valid.requireNoCardNumber("note", note),
+                        () -> new CardCheck(exchange).text("note", note),
                         saved -> breakIn(saved).note().equals(note),
                         this::requireBreak);
     }

@@ -70,6 +70,16 @@ final class ApiWorld {
         return takes(world.machine("n0"), call);
     }
 
+    void upgrade() {
+        for (Machine machine : world.machines()) {
+            machine.kill();
+            machine.upgrade();
+            machine.start();
+        }
+        time.passMs(20_000);
+        assertThat(world.placement().orElseThrow().featureLevel()).isEqualTo(FeatureLevel.LATEST);
+    }
+
     Machine leaderOf(int shard) {
         return world.machines().stream()
                 .filter(each -> each.leads(shard))

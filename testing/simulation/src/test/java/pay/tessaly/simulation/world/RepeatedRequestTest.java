@@ -102,6 +102,33 @@ class RepeatedRequestTest {
     }
 
     @Test
+    void whatTheLastReleaseTookIsTakenUntilTheUpgradeEndsAndItsSellerForGood() {
+        ApiWorld api = new ApiWorld(3, FeatureLevel.V0_5);
+        String order = ApiWorld.order("ID", 9, "'payment_method':'t'").replace("'s'", "'4111111111111111'");
+        api.takes(order.replace("ID", "old"));
+        api.takes("PUT /v1/payout-holds/4111111111111111 {'reason':'4242,4242,4242,4242'}");
+        assertThat(api.call(order.replace("ID", "4111111111111111")).status()).isEqualTo(422);
+        api.upgrade();
+
+        api.takes(order.replace("ID", "new"));
+        api.takes("PUT /v1/payout-holds/4111111111111111 {'reason':'4242,4242,4242,4242'}");
+        assertThat(api.call("PUT /v1/payout-holds/h {'reason':'4242,4242,4242,4242'}")
+                        .status())
+                .isEqualTo(422);
+    }
+
+    @Test
+    void taxIsAdjustedDuringAnUpgradeAsItWasBefore() {
+        ApiWorld api = new ApiWorld(3, FeatureLevel.V0_4);
+        api.takes(ApiWorld.order("c", 900, "'payment_method':'t'").replace("}]", ",'tax':90}]"));
+
+        assertThat(api.call(
+                                "PUT /v1/sellers/s/adjustments/a {'currency':'USD','amount':1,'debit':'platform:tax','credit':'seller:s:payable','reason':'r'}")
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
     void aCurrencyThatTheJdkLacksIsSold() {
         Reply sold = foundedAt(FeatureLevel.LATEST)
                 .client()

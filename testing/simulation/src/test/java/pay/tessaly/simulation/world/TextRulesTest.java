@@ -3,6 +3,8 @@ package pay.tessaly.simulation.world;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The API takes each valid text, and names the true cause when it refuses one. */
 class TextRulesTest {
@@ -49,6 +51,28 @@ class TextRulesTest {
                 "PUT",
                 "/v1/checkouts/id-" + CARD,
                 order("4034737377742", ",'metadata':{'ean':'4034737377742','note':'parcel 30344005876079 lost'}"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        PUT  | /v1/payout-holds/CARD          | {'reason':'r'}
+        PUT  | /v1/sellers/CARD/payout-holds/h | {'reason':'r'}
+        PUT  | /v1/sellers/CARD/payouts/p     | {'currency':'USD','amount':1}
+        PUT  | /v1/sellers/s/adjustments/CARD | {'currency':'USD','amount':1,'debit':'platform:fees','credit':'seller:s:payable','reason':'r'}
+        PUT  | /v1/tax-remittances/CARD       | {'currency':'USD','amount':1}
+        PUT  | /v1/payout-runs/CARD           | {'currency':'USD'}
+        PUT  | /v1/payout-schedules/CARD      | {'currency':'USD','every_s':60}
+        POST | /v1/keys                       | {'name':'CARD','scope':'metrics'}
+        PUT  | /v1/webhooks/CARD              | {'url':'http://shop/a'}
+        PUT  | /v1/gateways/CARD              | {'url':'https://other','key':'k','webhook_secret':'whsec_AAAAAAAA'}
+        PUT  | /v1/checkouts/c | {'shopper':'u','currency':'USD','payment_method':'t','legs':[{'seller':'CARD','amount':9}]}
+        PUT  | /v1/checkouts/c | {'shopper':'u','currency':'USD','payment_method':'t','legs':[{'platform':'CARD','amount':9}]}
+        PUT  | /v1/checkouts/c | {'shopper':'u','currency':'USD','payment_method':'4222222222222','legs':[{'seller':'s','amount':9}]}
+        PUT  | /v1/checkouts/c | {'shopper':'CARD1230','currency':'USD','payment_method':'t','legs':[{'seller':'s','amount':9}]}
+        PUT  | /v1/checkouts/c | {'shopper':'u','currency':'USD','payment_method':'t','legs':[{'seller':'s','amount':9}],'three_d_secure':{'return_url':'https://s/?n=CARD'}}
+        """)
+    void nothingThatIsStoredMayBeACardNumber(String method, String target, String json) {
+        refuses(method, target.replace("CARD", CARD), json.replace("CARD", CARD), "card number");
     }
 
     @Test

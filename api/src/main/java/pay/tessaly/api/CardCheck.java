@@ -1,0 +1,73 @@
+package pay.tessaly.api;
+
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.journal.Party;
+import pay.tessaly.money.statement.LedgerQuery;
+
+/**
+ * Refuses a card number in whatever a request would store. What release 0.5 took is refused only once every node runs 0.6.
+ * Callers put it among the {@link RulesForNew}, or otherwise skip it for what is saved already.
+ */
+public record CardCheck(Exchange exchange) {
+    public void text(String field, String text) {
+        if (CardNumbers.occursIn(text) || (isStrict() && CardNumbers.occursInRarerForm(text))) {
+            throw refusal(field);
+        }
+    }
+
+    public void token(String field, String token) {
+        if (CardNumbers.occursInToken(token)
+                || (isStrict() && (CardNumbers.occursInRarerForm(token) || CardNumbers.isShortVisa(token)))) {
+            throw Problem.invalid(field, "looks like a card number; send the gateway's token instead");
+        }
+    }
+
+    /** For a field that 0.5 didn't look at. */
+    public void newlyChecked(String field, String text) {
+        if (isStrict()) {
+            text(field, text);
+        }
+    }
+
+    /**
+     * A seller who has an account keeps its id, since another id would be another account.
+     *
+     * @param then gets the rule that refuses any other whose id is a card number
+     */
+    public void sellers(List<String> sellers, Consumer<Runnable> then) {
+        List<String> suspects = sellers.stream()
+                .filter(seller -> isStrict() && Party.isSeller(seller) && CardNumbers.occursIn(seller))
+                .toList();
+        if (suspects.isEmpty()) {
+            then.accept(() -> {});
+            return;
+        }
+        String first = suspects.getFirst();
+        exchange.read(
+                exchange.placement().owner(ShardKinds.LEDGER, first),
+                new Query.OfLedger(new LedgerQuery.SellerBalances(first)),
+                currencies -> {
+                    if (currencies.count() > 0) {
+                        sellers(suspects.subList(1, suspects.size()), then);
+                    } else {
+                        then.accept(() -> {
+                            throw refusal("a new seller's id");
+                        });
+                    }
+                });
+    }
+
+    private boolean isStrict() {
+        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6);
+    }
+
+    private static Problem refusal(String field) {
+        return Problem.invalid(
+                field,
+                "looks like a card number, which must never be stored; if it is an id, give it a prefix such as id-");
+    }
+}
