@@ -13,7 +13,9 @@ import { badge, button, figure, heading, notice, pager, quiet, section, sellerLi
 const REASONS = {
   declined: "The gateway declined the payout. The amount is payable again.",
   held: "The seller's payouts were held.",
-  canceled: "The run was canceled before it reached this seller. This is their balance now.",
+  canceled: "The run was canceled before it paid this.",
+  insufficient_funds: "The balance fell before this part was paid, as after a refund.",
+  later_run: "A later run took this part over.",
   id_taken: "The seller already had a payout with this run's id.",
 };
 

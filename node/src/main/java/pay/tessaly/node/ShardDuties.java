@@ -78,8 +78,8 @@ record ShardDuties(
 
     private Duties ofLedger(Stint stint) {
         Ledger ledger = state.part(Ledger.class);
-        LedgerDuties.Factory backOffice = (leader, takeSpare) -> new BackOffice(
-                new RunDriver(site.reactor(), leader, site.shard().id(), ledger.finance(), takeSpare),
+        LedgerDuties.Factory backOffice = (leader, gate) -> new BackOffice(
+                new RunDriver(site.reactor(), leader, site.shard().id(), ledger.finance(), gate),
                 new Verifier(site.reactor(), leader, site.shard().id(), verifying));
         return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint)
                 .with(

@@ -262,7 +262,7 @@ final class LostPayments {
     }
 
     private void write(OperationRef ref, Encodable command, Consumer<@Nullable Decoder> then) {
-        exchange.reactor().router().write(shardOf(ref).id(), command, answer -> open(answer, then));
+        exchange.commit(shardOf(ref).id(), command, _ -> false, answer -> open(answer, then));
     }
 
     private void find(OperationRef ref, String key, Consumer<@Nullable Decoder> then) {

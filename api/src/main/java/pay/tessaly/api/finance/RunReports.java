@@ -3,7 +3,7 @@ package pay.tessaly.api.finance;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
@@ -16,7 +16,7 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Terms;
-import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
@@ -57,11 +57,11 @@ public final class RunReports {
     }
 
     /** What a source has paid for a sale never reaches a gateway. Payouts and refunds that are under way have their share of it first, and a retired gateway pays nothing. */
-    private static void showCover(BigInteger due, Totals totals, Holdings held, JsonBuffer json) {
-        BigInteger available = Stream.of(Account.CLEARING, Account.IN_TRANSIT, Account.REFUNDS_DUE)
-                .map(totals::balance)
-                .reduce(BigInteger.ZERO, BigInteger::add)
-                .negate()
+    private static void showCover(BigInteger due, Totals totals, @Nullable Holdings held, JsonBuffer json) {
+        if (held == null) {
+            throw Problem.unavailable(OtherHoldings.UNKNOWN);
+        }
+        BigInteger available = GatewayFunds.available(totals)
                 .subtract(BigInteger.valueOf(
                         held.retired().places().mapToLong(held::at).sum()));
         json.writeNumberProperty("available", available)

@@ -122,6 +122,9 @@ schemas:
       declined: {$ref: Tally}
       held: {$ref: Tally}
       id_taken: {$ref: Tally}
+      canceled: {$ref: Tally}
+      insufficient_funds: {$ref: Tally}
+      later_run: {$ref: Tally}
       gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   Tally:
     type: object
@@ -144,7 +147,7 @@ schemas:
     required: [seller, reason, amount]
     properties:
       seller: {$ref: Id}
-      reason: {type: string, enum: [declined, held, id_taken, canceled], description: "`canceled` is for a seller whom a canceled run never reached, and whose balance is above its minimum now. The amount is that balance."}
+      reason: {type: string, enum: [declined, held, id_taken, canceled, insufficient_funds, later_run], description: "The amount is what the run left unpaid of the balance. `insufficient_funds` means that the balance fell before its last part started, and `later_run` that another run took that part over. For a seller whom a canceled run never reached, it is the balance now."}
       amount: {$ref: Total}
   UnpaidPage:
     type: object

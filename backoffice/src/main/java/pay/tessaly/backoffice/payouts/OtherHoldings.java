@@ -1,7 +1,10 @@
 package pay.tessaly.backoffice.payouts;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -10,22 +13,33 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.saga.Reply;
 
-/** Reads what the other ledger shards have at each gateway, for one that is about to pay. A shard that is slow to answer is left out. */
+/** Reads what the other ledger shards have at each gateway, for one that is about to pay. Unless each of them tells, there is no sum. */
 public final class OtherHoldings {
-    private static final long PATIENCE_MS = 500;
+    public static final String UNKNOWN = "a ledger shard has yet to say what it has at each gateway";
 
-    private final Consumer<Holdings> then;
+    private static final long PATIENCE_MS = 2000;
+    private static final long ASK_AGAIN_MS = 100;
+
+    private final Reactor reactor;
+    private final FinanceQuery query;
+    private final BiConsumer<Shard, Decoder> rest;
+    private final Consumer<@Nullable Holdings> then;
     private Holdings sum;
     private int unanswered;
 
-    private OtherHoldings(GatewayRoster gateways, int shards, Consumer<Holdings> then) {
+    /** @param rest gets what follows the holdings in each answer */
+    OtherHoldings(
+            Reactor reactor, FinanceQuery query, BiConsumer<Shard, Decoder> rest, Consumer<@Nullable Holdings> then) {
+        this.reactor = reactor;
+        this.query = query;
+        this.rest = rest;
         this.then = then;
-        sum = Holdings.zero(gateways.count()).withRetired(gateways.retired());
-        unanswered = shards;
+        sum = Holdings.zero(GatewayRoster.of(reactor.view().newest()).count());
     }
 
     /** Whether a payout has a choice of gateways. */
@@ -35,43 +49,66 @@ public final class OtherHoldings {
     }
 
     /** For a reader that is no ledger shard. */
-    public static void readAll(Reactor reactor, String currency, Consumer<Holdings> then) {
-        read(reactor, Shard.DIRECTORY_ID, currency, then);
+    public static void readAll(Reactor reactor, String currency, Consumer<@Nullable Holdings> then) {
+        readIfKnown(reactor, Shard.DIRECTORY_ID, currency, then);
     }
 
-    /** @param then runs once, and at once if nobody need be asked */
+    /** Gives {@link Holdings#NONE} if the sum isn't known. The paying shard then refuses a new payout. */
     public static void read(Reactor reactor, int payingShard, String currency, Consumer<Holdings> then) {
-        Placement placement = reactor.view().newest();
-        if (!matter(placement)) {
+        readIfKnown(reactor, payingShard, currency, sum -> then.accept(sum == null ? Holdings.NONE : sum));
+    }
+
+    /** @param then runs once, and at once if nobody need be asked. It gets null if the sum isn't known in time */
+    private static void readIfKnown(
+            Reactor reactor, int payingShard, String currency, Consumer<@Nullable Holdings> then) {
+        if (matter(reactor.view().newest())) {
+            new OtherHoldings(reactor, Subject.GATEWAY_FUNDS.of(currency), (_, _) -> {}, then).readBeside(payingShard);
+        } else {
             then.accept(Holdings.NONE);
-            return;
         }
-        List<Shard> others = placement.shards(ShardKinds.LEDGER).stream()
+    }
+
+    void readBeside(int payingShard) {
+        List<Shard> others = reactor.view().newest().shards(ShardKinds.LEDGER).stream()
                 .filter(shard -> shard.id() != payingShard)
                 .toList();
-        var reading = new OtherHoldings(GatewayRoster.of(placement), others.size(), then);
-        if (others.isEmpty()) {
-            then.accept(reading.sum);
-            return;
-        }
-        Query query = new Query.OfFinance(Subject.GATEWAY_FUNDS.of(currency));
-        reactor.loop().schedule(PATIENCE_MS, reading::giveUp);
-        others.forEach(shard -> reactor.router().read(shard.id(), query, 0, reading::take));
+        unanswered = others.size() + 1;
+        reactor.loop().schedule(PATIENCE_MS, this::giveUp);
+        others.forEach(this::ask);
+        countAnswer();
     }
 
-    private void take(Answer answer) {
-        if (answer instanceof Answer.Ok ok) {
-            sum = sum.plus(Holdings.read(Reply.valueOf(ok.body())));
+    private void ask(Shard shard) {
+        if (unanswered > 0) {
+            reactor.router().read(shard.id(), new Query.OfFinance(query), 0, answer -> take(shard, answer));
         }
+    }
+
+    private void take(Shard shard, Answer answer) {
+        if (answer instanceof Answer.Ok ok) {
+            Decoder in = Reply.valueOf(ok.body());
+            Holdings held = Holdings.read(in);
+            if (held.gateways() > 0 || !reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_6)) {
+                sum = sum.plus(held);
+                rest.accept(shard, in);
+                countAnswer();
+                return;
+            }
+        }
+        reactor.loop().schedule(ASK_AGAIN_MS, () -> ask(shard));
+    }
+
+    private void countAnswer() {
         if (--unanswered == 0) {
-            then.accept(sum);
+            then.accept(
+                    sum.withRetired(GatewayRoster.of(reactor.view().newest()).retired()));
         }
     }
 
     private void giveUp() {
         if (unanswered > 0) {
             unanswered = 0;
-            then.accept(sum);
+            then.accept(null);
         }
     }
 }

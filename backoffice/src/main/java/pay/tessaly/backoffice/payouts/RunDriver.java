@@ -1,14 +1,17 @@
 package pay.tessaly.backoffice.payouts;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.ToIntBiFunction;
+import java.util.Map;
+import java.util.Set;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayRoster;
-import pay.tessaly.engine.gateway.GatewaySettings;
+import pay.tessaly.engine.leader.RunGate;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -18,9 +21,8 @@ import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.finance.Sweep;
-import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.ledger.LedgerCommand;
-import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.Reply;
 
 /**
@@ -34,7 +36,7 @@ public final class RunDriver {
     /** A step is applied in one go, and must not hold the reactor up. */
     private static final int MAX_STEP_PAYOUTS = 200;
 
-    /** These two are for the whole cluster. */
+    /** These two are shared among the shards that sweep side by side. */
     private static final int MAX_PAYOUTS_PER_S = 25_000;
 
     private static final int MAX_PENDING_PAYOUTS = 24_000;
@@ -42,39 +44,30 @@ public final class RunDriver {
     /** Asking whether a run is over takes a read of each ledger shard, so with many of them it is asked less often. */
     private static final long POLL_MS_PER_SHARD = 10;
 
-    /** After a pause as long as this, a run waits for a new reading of the gateways' funds. */
-    private static final long MAX_READING_AGE_MS = 1000;
-
     private final Reactor reactor;
     private final Leader leader;
     private final int shard;
     private final Finance finance;
-    private final ToIntBiFunction<GatewayNumber, Integer> takeSpare;
+    private final RunGate gate;
+    private final FundsSorter sorter;
     private final NoticeCourier courier;
     private int runsPolled;
     private long pollDueMs = Long.MIN_VALUE;
 
-    /** The other shards' holdings, as they were last read for this run. */
-    private Holdings elsewhere = Holdings.NONE;
+    /** By run. */
+    private final Map<String, RunFunds> funds = new HashMap<>();
 
-    private String elsewhereFor = "";
-    private long elsewhereDueMs = Long.MIN_VALUE;
     private boolean stepping;
     private boolean asking;
     private boolean ended;
 
-    /** @param takeSpare says how many of the payouts that a step wants may start now */
-    public RunDriver(
-            Reactor reactor,
-            Leader leader,
-            int shard,
-            Finance finance,
-            ToIntBiFunction<GatewayNumber, Integer> takeSpare) {
+    public RunDriver(Reactor reactor, Leader leader, int shard, Finance finance, RunGate gate) {
         this.reactor = reactor;
         this.leader = leader;
         this.shard = shard;
         this.finance = finance;
-        this.takeSpare = takeSpare;
+        this.gate = gate;
+        sorter = new FundsSorter(reactor, shard, finance.gatewayFunds(), this::propose);
         courier = new NoticeCourier(reactor, leader.gate(), finance.notices(), this::propose);
     }
 
@@ -86,9 +79,8 @@ public final class RunDriver {
             return;
         }
         courier.deliver();
-        if (choosesGateways() && !finance.gatewayFunds().hasCountedAll()) {
-            propose(new FinanceCommand.CountGatewayFunds(
-                    GatewaySettings.count(reactor.view().newest().settings())));
+        if (choosesGateways()) {
+            sorter.tick();
         }
         if (asking) {
             return;
@@ -106,52 +98,59 @@ public final class RunDriver {
         }
     }
 
+    /** Every payout of a run starts here. The oldest run that can start any goes first. */
     private void step() {
-        Sweep sweep = finance.sweeps().open().stream()
-                .filter(each -> each.hasAccountsLeft()
-                        && !GatewayRoster.of(reactor.view().newest())
-                                .payers(each.gateway())
-                                .isEmpty())
-                .findFirst()
-                .orElse(null);
-        stepping = !ended && sweep != null && !finance.holds().stopAll();
-        if (sweep == null || !stepping) {
+        GatewayRoster roster = GatewayRoster.of(reactor.view().newest());
+        List<Sweep> due = finance.sweeps().open().stream()
+                .filter(each -> each.hasPayoutsToStart()
+                        && !roster.payers(each.gateway()).isEmpty())
+                .toList();
+        funds.keySet().retainAll(due.stream().map(Sweep::run).toList());
+        stepping = !ended && !due.isEmpty() && !finance.holds().stopAll();
+        if (!stepping) {
             return;
         }
         reactor.loop().schedule(STEP_MS, this::step);
-        if (choosesGateways() && !knowsOtherHoldings(sweep)) {
-            return;
+        Set<String> beingSwept = new HashSet<>();
+        for (Sweep sweep : due) {
+            boolean isNext = sweep.hasAccountsLeft() && beingSwept.add(sweep.currency());
+            if (step(sweep, isNext, roster)) {
+                return;
+            }
         }
-        int shards = shards().size();
+    }
+
+    /** Returns whether it has proposed a step. */
+    private boolean step(Sweep sweep, boolean isNext, GatewayRoster roster) {
+        boolean chooses = choosesGateways() && !sweep.gateway().isRecorded();
+        boolean takesTurns = chooses && finance.waitsForGateways();
+        int sideBySide = takesTurns ? 1 : shards().size();
+        int most = Math.clamp(MAX_PAYOUTS_PER_S * STEP_MS / 1000 / sideBySide, 1, MAX_STEP_PAYOUTS);
+        GatewaySet shut = finance.waitsForGateways() ? gate.shut(sweep.gateway()) : GatewaySet.NONE;
+        int ready = sweep.ready(shut, most).size();
+        if (!isNext && ready == 0) {
+            return false;
+        }
+        RunFunds.Reading read = chooses
+                ? funds.computeIfAbsent(sweep.run(), _ -> new RunFunds(reactor, shard))
+                        .read(sweep, takesTurns, POLL_MS_PER_SHARD * shards().size())
+                : RunFunds.Reading.NEEDLESS;
+        if (read == null || (chooses && !finance.gatewayFunds().isKnown())) {
+            return false;
+        }
         int pending =
                 finance.sweeps().open().stream().mapToInt(Sweep::pendingPayouts).sum();
-        long payouts = Math.min(
-                MAX_PENDING_PAYOUTS / shards - pending,
-                Math.clamp(MAX_PAYOUTS_PER_S * STEP_MS / 1000 / shards, 1, MAX_STEP_PAYOUTS));
-        int granted = leader.holdsLease() ? takeSpare.applyAsInt(sweep.gateway(), (int) payouts) : 0;
+        int room = isNext && read.isOnTurn() ? Math.max(0, MAX_PENDING_PAYOUTS / sideBySide - pending) : 0;
+        int wanted = Math.min(most, ready + room);
+        int granted = leader.holdsLease() ? gate.take(sweep.gateway(), shut, wanted) : 0;
         if (granted > 0) {
-            propose(sweep.advance(granted, elsewhere));
+            propose(sweep.advance(granted, room > 0, read.elsewhere().withRetired(roster.retired()), shut));
         }
+        return granted > 0;
     }
 
     private boolean choosesGateways() {
         return finance.knowsGateways() && OtherHoldings.matter(reactor.view().newest());
-    }
-
-    /** It also starts the next reading, if that is due. */
-    private boolean knowsOtherHoldings(Sweep sweep) {
-        if (reactor.loop().nowMs() >= elsewhereDueMs) {
-            if (reactor.loop().nowMs() - MAX_READING_AGE_MS > elsewhereDueMs) {
-                elsewhereFor = "";
-            }
-            elsewhereDueMs = Long.MAX_VALUE;
-            OtherHoldings.read(reactor, shard, sweep.currency(), read -> {
-                elsewhere = read;
-                elsewhereFor = sweep.run();
-                elsewhereDueMs = reactor.loop().nowMs() + POLL_MS_PER_SHARD * shards().size();
-            });
-        }
-        return elsewhereFor.equals(sweep.run());
     }
 
     /** Unless every ledger shard answers, a later tick asks again. */

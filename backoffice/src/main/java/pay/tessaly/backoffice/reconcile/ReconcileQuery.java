@@ -5,6 +5,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.reconcile.MisplacedRows;
 
 /** What can be read from a shard's reconciliation. */
 public sealed interface ReconcileQuery extends Encodable {
@@ -21,6 +22,9 @@ public sealed interface ReconcileQuery extends Encodable {
     record SortedFor(int shards, ReconcileQuery rows) implements ReconcileQuery {}
 
     record Status() implements ReconcileQuery {}
+
+    /** See {@link MisplacedRows#page}. Since V0_6. */
+    record ListMisplaced(int after) implements ReconcileQuery {}
 
     /** For a standby: gives whether it has judged a row of a payment that its archive lacks. Since V0_5. */
     record HasUnarchived() implements ReconcileQuery {}
@@ -58,6 +62,7 @@ public sealed interface ReconcileQuery extends Encodable {
                         .number(afterSeq);
             case SortedFor(int shards, ReconcileQuery rows) ->
                 rows.write(out.number(13).number(shards));
+            case ListMisplaced(int after) -> out.number(40).number(after);
             case Status() -> out.number(1);
             case HasUnarchived() -> out.number(30);
             case Positions() -> out.number(10);
@@ -79,6 +84,7 @@ public sealed interface ReconcileQuery extends Encodable {
         return switch (tag) {
             case 0 -> new Rows(in.count(), in.count(), in.number());
             case 1 -> new Status();
+            case 40 -> new ListMisplaced(in.count());
             case 30 -> new HasUnarchived();
             case 13 -> readSortedFor(in);
             case 10 -> new Positions();

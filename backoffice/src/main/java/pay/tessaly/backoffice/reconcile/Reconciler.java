@@ -36,6 +36,7 @@ import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.CheckoutsRead;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.reconcile.MisplacedRows;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
@@ -394,6 +395,7 @@ final class Reconciler implements Duty {
                 Reply.of(readRows(gateway, RelayTree.subtree(top), afterSeq));
             case ReconcileQuery.RelayedRows asked -> relayRows(asked);
             case ReconcileQuery.HasUnarchived() -> Reply.of(out -> out.flag(unarchived.exist()));
+            case ReconcileQuery.ListMisplaced(int after) -> Reply.of(new MisplacedRows(state).page(after));
             case ReconcileQuery.Status() -> Reply.of(status());
             case ReconcileQuery.Positions() ->
                 Reply.of(out -> out.list(

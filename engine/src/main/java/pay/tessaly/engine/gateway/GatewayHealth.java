@@ -65,6 +65,11 @@ public final class GatewayHealth {
         return Math.max(MIN_PATIENCE_MS, (long) (2 * answerMs));
     }
 
+    /** Unlike its health, this leaves out authorizations that went unanswered, since only an order could show that they no longer do. */
+    public boolean takesPayouts(long nowMs) {
+        return fault.isEmpty() && !isSilent(nowMs);
+    }
+
     /** Whether it answers no request at all. */
     public synchronized boolean isSilent(long nowMs) {
         return ofAll.sinceMs <= nowMs - patienceMs();

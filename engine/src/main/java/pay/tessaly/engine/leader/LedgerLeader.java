@@ -1,6 +1,5 @@
 package pay.tessaly.engine.leader;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -8,7 +7,6 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Instruction;
@@ -16,14 +14,12 @@ import pay.tessaly.engine.query.JournalPage;
 import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryQuery;
-import pay.tessaly.engine.shard.Intake;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
-import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -42,9 +38,10 @@ public final class LedgerLeader extends SagaLeader {
     public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {
         super(context, leader, ledger);
         this.ledger = ledger;
-        duties = backOffice.start(leader, this::takeSpareForRun);
+
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
         screen = new LedgerScreen(context, ledger, calls, releases);
+        duties = backOffice.start(leader, new AdmittedRuns(context, screen, admission));
         stopMeasuring = context.meters().watch(releases::measure);
         if (recovery != null) {
             recovery.searchForRuns(ledger, this::askHome);
@@ -77,22 +74,6 @@ public final class LedgerLeader extends SagaLeader {
                 reply.accept(Answer.unavailable("a ledger shard has yet to learn of the payout runs"));
             }
         });
-    }
-
-    /** A run goes at the pace of the slowest gateway that it may draw on, but waits for none that is down while another is up. */
-    private int takeSpareForRun(GatewayNumber named, int wanted) {
-        int allowed = Intake.PAYOUTS.isPaused(context.reactor().view().newest()) ? 0 : wanted;
-        List<GatewayScheduler> payers = context.gateways().roster().payers(named).stream()
-                .map(entry -> context.gateways().at(entry.place()))
-                .toList();
-        List<GatewayScheduler> healthy = payers.stream()
-                .filter(payer ->
-                        payer.health().isHealthy(context.reactor().loop().nowMs()))
-                .toList();
-        return admission.takeSpareForRun(
-                (healthy.isEmpty() ? payers : healthy)
-                        .stream().map(GatewayScheduler::budget).toList(),
-                allowed);
     }
 
     @Override

@@ -42,7 +42,26 @@ final class LedgerScreen extends SagaScreen<LedgerCommand> {
         boolean hasNoPayer =
                 GatewayRoster.of(view.newest()).payers(asked.origin().gateway()).isEmpty()
                         && isRetired(asked.origin().gateway(), asked.seller());
-        return hasNoPayer && ledger.find(keyOf(asked)) == null ? RETIRED : refusalIfPaused(keyOf(asked));
+        Answer refusal = hasNoPayer ? RETIRED : refusalOfChoice(asked);
+        return refusal != null && ledger.find(keyOf(asked)) == null ? refusal : refusalIfPaused(keyOf(asked));
+    }
+
+    private @Nullable Answer refusalOfChoice(LedgerCommand.PayOut asked) {
+        GatewayRoster roster = GatewayRoster.of(view.newest());
+        if (asked.origin().gateway().isRecorded()
+                || roster.count() == 1
+                || !ledger.finance().waitsForGateways()) {
+            return null;
+        }
+        if (asked.elsewhere().gateways() < roster.count()) {
+            return Answer.unavailable("the other ledger shards have yet to say what they have at each gateway");
+        }
+        if (!ledger.finance().knowsFunds()) {
+            return Answer.unavailable("the ledger is still sorting its older entries by gateway");
+        }
+        return roster.retired().places().allMatch(asked.elsewhere().retired()::has)
+                ? null
+                : Answer.unavailable("the node that was asked has yet to hear that a gateway is retired");
     }
 
     /** Whether trying this payout only books what the gateway has shown. */

@@ -7,6 +7,7 @@ import java.util.List;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.saga.DeadlineIndex;
 import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.Reply;
@@ -23,6 +24,12 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
                     found.add(saga.key());
                 }
             });
+        }
+        if (sagas instanceof Ledger ledger) {
+            ledger.finance()
+                    .sweeps()
+                    .open()
+                    .forEach(sweep -> sweep.plannedAt(place).ifPresent(found::add));
         }
         long next = sagas instanceof Orchestrator shard
                 ? shard.parkedHolds().forEachOn(page, parked -> {

@@ -157,7 +157,10 @@ public final class Refund extends OneStepSaga {
         post(
                 EntryKind.REFUND_RESERVED,
                 "",
-                new Origin(GatewayNumber.BY_HASH, note.requester()).readableAt(context.level()),
+                new Origin(
+                                context.level().atLeast(FeatureLevel.V0_6) ? gateway : GatewayNumber.BY_HASH,
+                                note.requester())
+                        .readableAt(context.level()),
                 context);
         if (shares.card() > 0) {
             step.open(context.nowMs());

@@ -3,7 +3,6 @@ package pay.tessaly.money.finance;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -12,9 +11,12 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.GatewayFunds;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.Misplaced;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 
 /**
@@ -28,6 +30,7 @@ public final class Finance implements Encodable {
     private final Notices notices = new Notices();
     private final Supplier<FeatureLevel> level;
     private final GatewayFunds gatewayFunds;
+    private final Payer payer;
     private final Holds holds;
     private final Sweeps sweeps;
     private final Runs runs;
@@ -36,17 +39,13 @@ public final class Finance implements Encodable {
     private final Remittances remittances;
     private final Adjustments adjustments;
 
-    /** @param isUsed whether a payout has this key */
-    public Finance(
-            ShardHistory history,
-            Supplier<FeatureLevel> level,
-            Journal journal,
-            Predicate<String> isUsed,
-            Payer payer) {
+    public Finance(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, Payer payer) {
+
         this.level = level;
+        this.payer = payer;
         gatewayFunds = journal.gatewayFunds();
         holds = new Holds(history, notices);
-        sweeps = new Sweeps(history, level, journal, isUsed, payer, holds);
+        sweeps = new Sweeps(history, level, journal, payer, holds);
         runs = new Runs(history, notices);
         schedules = new Schedules(history, runs);
         heldTax = new HeldTax(history, journal, notices);
@@ -72,6 +71,16 @@ public final class Finance implements Encodable {
             case FinanceCommand.Advance step -> sweeps.advance(step, nowMs, effects);
             case FinanceCommand.CountGatewayFunds(int gateways) -> {
                 gatewayFunds.countOld(gateways);
+                if (gatewayFunds.startClaims()) {
+                    payer.openPayouts()
+                            .forEach(each -> gatewayFunds.send(
+                                    each.gateway(), Saga.ownerOf(each.key()), each.currency(), each.amount()));
+                    sweeps.setAllAside();
+                }
+                yield Verdict.OK;
+            }
+            case FinanceCommand.MoveMisplaced(List<Misplaced> all) -> {
+                gatewayFunds.move(all);
                 yield Verdict.OK;
             }
             case FinanceCommand.AddSchedule(String id, Schedule.Plan plan) -> schedules.add(id, plan, nowMs, effects);
@@ -104,11 +113,30 @@ public final class Finance implements Encodable {
             case UNPAID -> sweeps.unpaidBy(id).page(query.from(), query.limit(), Unpaid::read);
             case NOTICES -> Reply.of(out -> out.number(notices.delivered()).number(notices.last()));
             case DELIVERED_TAX_CLAIMS -> Reply.of(out -> out.number(heldTax.delivered(id)));
-            case GATEWAY_FUNDS -> Reply.of(gatewayFunds.in(id));
+            case GATEWAY_FUNDS -> Reply.of(knownFunds(id));
+            case FUNDS_FOR_RUN ->
+                Reply.of(out -> {
+                    knownFunds(query.seller()).write(out);
+                    out.choice(sweeps.standing(id, query.seller()));
+                });
             case GATEWAY_CLEARING -> Reply.of(gatewayFunds.postedIn(id));
             case SCHEDULE -> found(schedules.find(id));
             case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));
         };
+    }
+
+    private Holdings knownFunds(String currency) {
+        return knowsFunds() ? gatewayFunds.in(currency) : Holdings.NONE;
+    }
+
+    /** Below V0_6 a reader can't be told that they aren't known. */
+    public boolean knowsFunds() {
+        return gatewayFunds.isKnown() || !waitsForGateways();
+    }
+
+    /** Whether each of a run's payouts waits for a step that lets its gateway pay. */
+    public boolean waitsForGateways() {
+        return level.get().atLeast(FeatureLevel.V0_6);
     }
 
     /** Whether a filed record with this key is an adjustment's {@code PlacedEntry}. */

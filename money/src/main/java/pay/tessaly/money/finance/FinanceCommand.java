@@ -1,5 +1,7 @@
 package pay.tessaly.money.finance;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -10,6 +12,8 @@ import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Holdings;
+import pay.tessaly.money.journal.Misplaced;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Verdict;
 
@@ -75,22 +79,40 @@ public sealed interface FinanceCommand extends Encodable {
 
     record StopSweep(String run) implements FinanceCommand {}
 
-    /** Does nothing unless the sweep has examined exactly {@code from} accounts. */
-    record Advance(String run, int from, int maxPayouts, Holdings elsewhere) implements FinanceCommand {
+    /**
+     * Starts payouts that have waited, and then examines more accounts if the sweep has examined exactly {@code from}.
+     *
+     * @param shut the gateways whose payouts must wait. Since V0_6
+     */
+    record Advance(String run, int from, int maxPayouts, Holdings elsewhere, GatewaySet shut)
+            implements FinanceCommand {
+        /** As {@code from}, for a step that examines no account. */
+        static final int NOWHERE = Integer.MAX_VALUE;
+
         private static final int ELSEWHERE = 1;
+        private static final int SHUT = 2;
 
         public Advance(String run, int from, int maxPayouts) {
-            this(run, from, maxPayouts, Holdings.NONE);
+            this(run, from, maxPayouts, Holdings.NONE, GatewaySet.NONE);
         }
 
         private void writeTerms(Encoder out) {
             out.text(run).number(from).number(maxPayouts);
-            TaggedFields.writeIfAny(out).nested(ELSEWHERE, elsewhere.orNull()).end();
+            TaggedFields.writeIfAny(out)
+                    .nested(ELSEWHERE, elsewhere.orNull())
+                    .nested(SHUT, shut.isEmpty() ? null : shut)
+                    .end();
         }
 
         private static Advance readTerms(Decoder in) {
+            var plain = new Advance(in.text(), in.count(), in.count());
+            TaggedFields fields = TaggedFields.readIfAny(in, SHUT);
             return new Advance(
-                    in.text(), in.count(), in.count(), Holdings.in(TaggedFields.readIfAny(in, ELSEWHERE), ELSEWHERE));
+                    plain.run,
+                    plain.from,
+                    plain.maxPayouts,
+                    Holdings.in(fields, ELSEWHERE),
+                    requireNonNullElse(fields.nested(SHUT, GatewaySet::read), GatewaySet.NONE));
         }
     }
 
@@ -99,6 +121,14 @@ public sealed interface FinanceCommand extends Encodable {
         @Override
         public FeatureLevel since() {
             return FeatureLevel.V0_5;
+        }
+    }
+
+    /** See {@link GatewayFunds#move}. */
+    record MoveMisplaced(List<Misplaced> all) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_6;
         }
     }
 
@@ -150,6 +180,7 @@ public sealed interface FinanceCommand extends Encodable {
             case StopSweep(String run) -> out.number(9).text(run);
             case Advance step -> step.writeTerms(out.number(10));
             case CountGatewayFunds(int gateways) -> out.number(18).number(gateways);
+            case MoveMisplaced(List<Misplaced> all) -> out.number(25).list(all, Misplaced::write);
             case AddSchedule(String id, Schedule.Plan plan) ->
                 plan.write(out.number(11).text(id));
             case StopSchedule(String id) -> out.number(12).text(id);
@@ -184,6 +215,7 @@ public sealed interface FinanceCommand extends Encodable {
             case 16 -> new RemitIfHeld(Remit.readTerms(in));
             case 17 -> new ClaimTax(Entry.read(in), HeldTax.Reading.read(in));
             case 18 -> new CountGatewayFunds(in.count());
+            case 25 -> new MoveMisplaced(in.list(Misplaced::read));
             default -> throw MalformedException.unknown("finance command", tag);
         };
     }

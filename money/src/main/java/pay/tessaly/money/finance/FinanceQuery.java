@@ -25,10 +25,12 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         NOTICES,
         /** {@link HeldTax#delivered} of the currency that is the id. Since V0_5. */
         DELIVERED_TAX_CLAIMS,
-        /** This shard's holdings in the currency that is the id. Since V0_5. */
+        /** This shard's holdings in the currency that is the id. Since V0_5. From V0_6 they name no gateway while they are unknown. */
         GATEWAY_FUNDS,
         /** This shard's slice of each gateway's clearing account, likewise. */
-        GATEWAY_CLEARING;
+        GATEWAY_CLEARING,
+        /** Its holdings in the currency that stands for the seller, and then its {@link Sweeps.Turn} in the run. Since V0_6. */
+        FUNDS_FOR_RUN;
 
         static final List<Subject> ALL = List.of(values());
 

@@ -1,5 +1,7 @@
 package pay.tessaly.money.finance;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,6 +9,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.TaggedFields;
 
 /** How far a run has got, on one shard or on all. Once it is over, this is its summary. */
 public final class Progress implements Encodable {
@@ -17,10 +20,19 @@ public final class Progress implements Encodable {
         DECLINED,
         HELD,
         /** A client had already given a payout of this seller the run's payout id. */
-        ID_TAKEN;
+        ID_TAKEN,
+        // The rest are since V0_6, and befall a payout that the run has yet to start.
+        CANCELED,
+        /** The balance has fallen, as by a refund or a client's payout. */
+        INSUFFICIENT_FUNDS,
+        /** A later run pays it with the rest of the balance. */
+        LATER_RUN;
 
         public static final List<Fate> ALL = List.of(values());
     }
+
+    /** The later fates are tagged fields.*/
+    private static final int FIRST_FATES = Fate.CANCELED.ordinal();
 
     private final List<Tally> tallies = new ArrayList<>(Collections.nCopies(Fate.ALL.size(), Tally.ZERO));
     int accounts;
@@ -80,15 +92,23 @@ public final class Progress implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        tallies.forEach(tally -> tally.write(out));
-        out.number(accounts).number(examined).flag(over);
+        tallies.subList(0, FIRST_FATES).forEach(tally -> tally.write(out));
+        TaggedFields.Writer later = TaggedFields.writeIfAny(out.number(accounts).number(examined));
+        for (int fate = FIRST_FATES; fate < tallies.size(); fate++) {
+            later.nested(fate, tallies.get(fate).equals(Tally.ZERO) ? null : tallies.get(fate));
+        }
+        later.end().flag(over);
     }
 
     public static Progress read(Decoder in) {
         Progress progress = new Progress();
-        progress.tallies.replaceAll(_ -> Tally.read(in));
+        progress.tallies.subList(0, FIRST_FATES).replaceAll(_ -> Tally.read(in));
         progress.accounts = in.count();
         progress.examined = in.count();
+        TaggedFields later = TaggedFields.readIfAny(in, Fate.ALL.size() - 1);
+        for (int fate = FIRST_FATES; fate < Fate.ALL.size(); fate++) {
+            progress.tallies.set(fate, requireNonNullElse(later.nested(fate, Tally::read), Tally.ZERO));
+        }
         progress.over = in.flag();
         return progress;
     }

@@ -44,7 +44,8 @@ public record Run(
     }
 
     Run finish(Progress summary, long nowMs) {
-        boolean cutShort = summary.examined < summary.accounts;
+        boolean cutShort = summary.examined < summary.accounts
+                || summary.of(Progress.Fate.CANCELED).count() > 0;
         return new Run(id, terms, schedule, createdAtMs, cutShort, Math.max(createdAtMs, nowMs), summary);
     }
 

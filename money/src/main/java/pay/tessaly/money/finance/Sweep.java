@@ -1,16 +1,22 @@
 package pay.tessaly.money.finance;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.finance.Progress.Fate;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
+import pay.tessaly.money.saga.Saga;
 
 /** One shard's share of a run: a single pass over its accounts, in the order that they were opened. */
 public final class Sweep {
@@ -18,17 +24,36 @@ public final class Sweep {
     final Terms terms;
     final Progress progress;
 
-    /** The sellers whose payouts await the gateway. */
+    /** The sellers whose payouts await the gateway, or their start. */
     final Set<String> pending = new LinkedHashSet<>();
 
     /**
-     * A balance that is drawn on several gateways.
+     * A balance that isn't paid by one payout at once.
      *
-     * @param later the parts that follow the pending payout, whose gateways' funds are set aside
+     * @param payoutId that of the pending payout, or of the next if the seller is {@link #waiting}
+     * @param later the parts that have yet to start, whose gateways' funds are set aside
+     * @param dropped what the run will not pay after all
+     * @param why the last reason for that, or {@link Fate#PAID}
      */
-    record Divided(String pendingId, List<Draw> later) {}
+    record Divided(String payoutId, List<Draw> later, long dropped, Fate why) {
+        Divided(String payoutId, List<Draw> later) {
+            this(payoutId, later, 0, Fate.PAID);
+        }
+
+        Divided at(String id, List<Draw> parts) {
+            return new Divided(id, List.copyOf(parts), dropped, why);
+        }
+
+        Divided cutTo(List<Draw> parts, Fate reason) {
+            long less = Draw.sum(later) - Draw.sum(parts);
+            return new Divided(payoutId, List.copyOf(parts), dropped + less, less > 0 ? reason : why);
+        }
+    }
 
     final Map<String, Divided> divided = new LinkedHashMap<>();
+
+    /** The sellers whose next part waits for a step. Since V0_6. */
+    final Set<String> waiting = new LinkedHashSet<>();
 
     boolean canceled;
 
@@ -40,6 +65,10 @@ public final class Sweep {
 
     public boolean hasAccountsLeft() {
         return !canceled && progress.examined < progress.accounts;
+    }
+
+    public boolean hasPayoutsToStart() {
+        return hasAccountsLeft() || !waiting.isEmpty();
     }
 
     public String run() {
@@ -60,12 +89,35 @@ public final class Sweep {
 
     boolean awaits(String seller, String payoutId) {
         Divided parts = divided.get(seller);
-        return pending.contains(seller) && payoutId.equals(parts == null ? Run.PAYOUT_PREFIX + run : parts.pendingId);
+        return pending.contains(seller)
+                && !waiting.contains(seller)
+                && payoutId.equals(parts == null ? Run.PAYOUT_PREFIX + run : parts.payoutId);
     }
 
-    /** The command for the next step. */
-    public FinanceCommand advance(int maxPayouts, Holdings elsewhere) {
-        return new FinanceCommand.Advance(run, progress.examined, maxPayouts, elsewhere);
+    Divided partsOf(String seller) {
+        return requireNonNull(divided.get(seller));
+    }
+
+    /** The first of the waiting sellers whose gateway isn't shut. */
+    public List<String> ready(GatewaySet shut, int limit) {
+        return waiting.stream()
+                .filter(seller -> !shut.has(partsOf(seller).later.getFirst().place()))
+                .limit(limit)
+                .toList();
+    }
+
+    /** The key of a payout that it has yet to start at this gateway. */
+    public Optional<String> plannedAt(int place) {
+        return divided.entrySet().stream()
+                .filter(each -> each.getValue().later.stream().anyMatch(part -> part.place() == place))
+                .map(each -> Saga.key(each.getKey(), each.getValue().payoutId))
+                .findFirst();
+    }
+
+    /** The command for the next step, which may be only for those who wait. */
+    public FinanceCommand advance(int maxPayouts, boolean examines, Holdings elsewhere, GatewaySet shut) {
+        return new FinanceCommand.Advance(
+                run, examines ? progress.examined : FinanceCommand.Advance.NOWHERE, maxPayouts, elsewhere, shut);
     }
 
     void write(Encoder out, FeatureLevel level) {
@@ -76,8 +128,12 @@ public final class Sweep {
             out.list(
                     divided.entrySet(),
                     (each, to) -> to.text(each.getKey())
-                            .text(each.getValue().pendingId)
+                            .text(each.getValue().payoutId)
                             .list(each.getValue().later, Draw::write));
+        }
+        if (level.atLeast(FeatureLevel.V0_6)) {
+            divided.values().forEach(parts -> out.number(parts.dropped).choice(parts.why));
+            out.list(waiting, (seller, to) -> to.text(seller));
         }
     }
 
@@ -87,6 +143,11 @@ public final class Sweep {
         sweep.pending.addAll(in.list(Decoder::text));
         for (int left = level.atLeast(FeatureLevel.V0_5) ? in.count() : 0; left > 0; left--) {
             sweep.divided.put(in.text(), new Divided(in.text(), in.list(Draw::read)));
+        }
+        if (level.atLeast(FeatureLevel.V0_6)) {
+            sweep.divided.replaceAll(
+                    (_, parts) -> new Divided(parts.payoutId, parts.later, in.number(), in.choice(Fate.ALL)));
+            sweep.waiting.addAll(in.list(Decoder::text));
         }
         return sweep;
     }

@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -19,6 +18,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Progress.Fate;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Draw;
+import pay.tessaly.money.journal.GatewayChoice;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.SellerAccounts;
@@ -34,29 +34,34 @@ import pay.tessaly.money.saga.Verdict;
 public final class Sweeps implements Encodable {
     private static final int MAX_STEP_ACCOUNTS = 4000;
 
-    private static final BigInteger MAX_PAYOUT = BigInteger.valueOf(Split.MAX_AMOUNT);
+    static final BigInteger MAX_PAYOUT = BigInteger.valueOf(Split.MAX_AMOUNT);
+
+    /** Shards choose the gateways of a run's payouts one after another, so that no two count on the same money. */
+    public enum Turn {
+        /** It has yet to hear of the run, or to get through an earlier one. */
+        BEHIND,
+        READY,
+        THROUGH;
+
+        public static final List<Turn> ALL = List.of(values());
+    }
 
     private final Map<String, Sweep> open = new LinkedHashMap<>();
     private final Filed<Progress> finished;
     private final ShardHistory history;
     private final Supplier<FeatureLevel> level;
     private final Journal journal;
-    private final Predicate<String> isUsed;
+
     private final Payer payer;
     private final Holds holds;
 
-    Sweeps(
-            ShardHistory history,
-            Supplier<FeatureLevel> level,
-            Journal journal,
-            Predicate<String> isUsed,
-            Payer payer,
-            Holds holds) {
+    Sweeps(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, Payer payer, Holds holds) {
+
         this.history = history;
         this.level = level;
         finished = new Filed<>(history, "sweep", Progress::read);
         this.journal = journal;
-        this.isUsed = isUsed;
+
         this.payer = payer;
         this.holds = holds;
     }
@@ -69,6 +74,30 @@ public final class Sweeps implements Encodable {
     Progress progress(String run) {
         Sweep sweep = open.get(run);
         return sweep != null ? sweep.progress : requireNonNullElseGet(finished.find(run), Progress::new);
+    }
+
+    Turn standing(String run, String currency) {
+        Sweep asked = open.get(run);
+        for (Sweep each : open.values()) {
+            if (each.equals(asked)) {
+                return each.hasAccountsLeft() ? Turn.READY : Turn.THROUGH;
+            }
+            if (asked != null
+                    && each.hasAccountsLeft()
+                    && each.currency().equals(currency)
+                    && !each.gateway().isRecorded()) {
+                return Turn.BEHIND;
+            }
+        }
+        return finished.find(run) == null ? Turn.BEHIND : Turn.THROUGH;
+    }
+
+    boolean letsPartsWait() {
+        return level.get().atLeast(FeatureLevel.V0_6);
+    }
+
+    private Parts parts(Sweep sweep, String seller) {
+        return new Parts(this, sweep, seller, journal, payer, holds);
     }
 
     Reply start(String run, Terms terms) {
@@ -85,6 +114,10 @@ public final class Sweeps implements Encodable {
         Sweep sweep = open.get(run);
         if (sweep != null) {
             sweep.canceled = true;
+            if (letsPartsWait()) {
+                List.copyOf(sweep.divided.keySet())
+                        .forEach(seller -> parts(sweep, seller).drop(Fate.CANCELED));
+            }
             fileIfOver(sweep);
         }
         return Verdict.OK;
@@ -92,16 +125,19 @@ public final class Sweeps implements Encodable {
 
     Reply advance(FinanceCommand.Advance step, long nowMs, Effects effects) {
         Sweep sweep = open.get(step.run());
-        if (sweep == null || sweep.progress.examined != step.from() || holds.stopAll()) {
+        if (sweep == null || holds.stopAll()) {
             return Verdict.OK;
         }
         List<SellerAccounts> accounts = accounts();
-        int mostPending = sweep.pending.size() + step.maxPayouts();
+        List<String> ready = step.elsewhere().gateways() == 0 ? List.of() : sweep.ready(step.shut(), step.maxPayouts());
+        ready.forEach(seller -> parts(sweep, seller).resume(step, nowMs, effects));
+        int mostPending =
+                sweep.progress.examined == step.from() ? sweep.pending.size() + step.maxPayouts() - ready.size() : 0;
         for (int left = MAX_STEP_ACCOUNTS;
                 left > 0 && sweep.hasAccountsLeft() && sweep.pending.size() < mostPending; ) {
             SellerAccounts next = accounts.get(sweep.progress.examined++);
             left -= next.costOfReading();
-            examine(sweep, next, step.elsewhere(), nowMs, effects);
+            examine(sweep, next, step, nowMs, effects);
         }
         fileIfOver(sweep);
         return Verdict.OK;
@@ -133,7 +169,8 @@ public final class Sweeps implements Encodable {
                 : 0;
     }
 
-    private void examine(Sweep sweep, SellerAccounts accounts, Holdings elsewhere, long nowMs, Effects effects) {
+    private void examine(
+            Sweep sweep, SellerAccounts accounts, FinanceCommand.Advance step, long nowMs, Effects effects) {
         long amount = dueTo(accounts, sweep.terms);
         if (amount == 0) {
             return;
@@ -143,31 +180,30 @@ public final class Sweeps implements Encodable {
         if (holds.stop(seller)) {
             sweep.progress.count(Fate.HELD, amount);
             note(sweep, new Unpaid(seller, Fate.HELD, amount));
-        } else if (isUsed.test(Saga.key(seller, id))) {
+        } else if (payer.isUsed(Saga.key(seller, id))) {
             sweep.progress.count(Fate.ID_TAKEN, amount);
             note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
         } else {
-            open.values().forEach(earlier -> dropLaterParts(earlier, accounts));
-            List<Draw> draws = !sweep.terms.gateway().isRecorded()
-                            && elsewhere.gateways() > 0
-                            && level.get().atLeast(FeatureLevel.V0_5)
-                    ? journal.gatewaysFor(seller, sweep.currency(), amount, elsewhere)
-                            .draws()
-                    : List.of(new Draw(sweep.terms.gateway(), amount));
-            payFirst(sweep, seller, id, draws, nowMs, effects);
+            dividing(seller, sweep.currency()).forEach(earlier -> earlier.drop(Fate.LATER_RUN));
+            parts(sweep, seller)
+                    .start(
+                            new Sweep.Divided(id, draws(sweep, seller, amount, step.elsewhere())),
+                            step.shut(),
+                            nowMs,
+                            effects);
             sweep.pending.add(seller);
             sweep.progress.count(Fate.PENDING, amount);
         }
     }
 
-    /** Parts go one at a time, so that a restore finds each from the settlement row of the one before. */
-    private void payFirst(Sweep sweep, String seller, String id, List<Draw> draws, long nowMs, Effects effects) {
-        payer.start(seller, id, sweep.currency(), draws.getFirst(), nowMs, effects);
-        if (draws.size() > 1 || !id.startsWith(Run.PAYOUT_PREFIX)) {
-            List<Draw> later = List.copyOf(draws.subList(1, draws.size()));
-            later.forEach(draw -> journal.gatewayFunds().setAside(draw.gateway(), sweep.currency(), draw.amount()));
-            sweep.divided.put(seller, new Sweep.Divided(id, later));
+    private List<Draw> draws(Sweep sweep, String seller, long amount, Holdings elsewhere) {
+        if (sweep.gateway().isRecorded()
+                || elsewhere.gateways() == 0
+                || !level.get().atLeast(FeatureLevel.V0_5)) {
+            return List.of(new Draw(sweep.gateway(), amount));
         }
+        GatewayChoice choice = journal.gatewaysFor(seller, sweep.currency(), amount, elsewhere);
+        return letsPartsWait() ? choice.fewestDraws() : choice.draws();
     }
 
     /** Must follow each outcome of any payout. */
@@ -176,25 +212,19 @@ public final class Sweeps implements Encodable {
         if (sweep == null) {
             return;
         }
-        String seller = Saga.ownerOf(payout.key());
-        List<Draw> later = takeLaterParts(sweep, seller);
-        if (later.isEmpty() || !payout.step().hasSucceeded()) {
-            end(sweep, seller, payout.step().hasSucceeded() ? Fate.PAID : Fate.DECLINED, payout.amount() + sum(later));
-            return;
-        }
-        sweep.progress.payPart(payout.amount());
-        String next = Run.payoutAfter(Saga.idOf(payout.key()));
-        BigInteger payable = journal.sellerTotals(seller, sweep.currency()).balance(Account.PAYABLE);
-        if (holds.stop(seller)) {
-            end(sweep, seller, Fate.HELD, sum(later));
-        } else if (isUsed.test(Saga.key(seller, next))) {
-            end(sweep, seller, Fate.ID_TAKEN, sum(later));
-        } else if (sweep.canceled
-                || payable.compareTo(BigInteger.valueOf(later.getFirst().amount())) < 0) {
-            sweep.progress.reducePending(sum(later));
-            end(sweep, seller, Fate.PAID, 0);
+        Parts parts = parts(sweep, Saga.ownerOf(payout.key()));
+        if (payout.step().hasSucceeded()) {
+            parts.paid(payout.amount(), nowMs, effects);
         } else {
-            payFirst(sweep, seller, next, later, nowMs, effects);
+            parts.end(Fate.DECLINED, payout.amount());
+        }
+    }
+
+    /** Must follow the start of a client's payout, which may have taken what a run had yet to pay. */
+    public void follow(Payout payout) {
+        if (letsPartsWait()) {
+            dividing(Saga.ownerOf(payout.key()), payout.currency())
+                    .forEach(parts -> parts.cut(parts.covered(payout.gateway())));
         }
     }
 
@@ -202,8 +232,7 @@ public final class Sweeps implements Encodable {
     public boolean giveWay(Payout payout) {
         Sweep sweep = awaiting(payout);
         if (sweep != null) {
-            String seller = Saga.ownerOf(payout.key());
-            end(sweep, seller, Fate.ID_TAKEN, payout.amount() + sum(takeLaterParts(sweep, seller)));
+            parts(sweep, Saga.ownerOf(payout.key())).end(Fate.ID_TAKEN, payout.amount());
         }
         return sweep != null;
     }
@@ -214,43 +243,35 @@ public final class Sweeps implements Encodable {
         return sweep != null && sweep.awaits(Saga.ownerOf(payout.key()), id) ? sweep : null;
     }
 
-    private List<Draw> takeLaterParts(Sweep sweep, String seller) {
-        Sweep.Divided divided = sweep.divided.remove(seller);
-        List<Draw> later = divided == null ? List.of() : divided.later();
-        later.forEach(draw -> journal.gatewayFunds().setAside(draw.gateway(), sweep.currency(), -draw.amount()));
-        return later;
+    private List<Parts> dividing(String seller, String currency) {
+        return open.values().stream()
+                .filter(sweep ->
+                        sweep.divided.containsKey(seller) && sweep.currency().equals(currency))
+                .map(sweep -> parts(sweep, seller))
+                .toList();
     }
 
-    /** For a later run, which pays them with the rest of the balance. */
-    private void dropLaterParts(Sweep sweep, SellerAccounts accounts) {
-        Sweep.Divided divided = sweep.divided.get(accounts.seller());
-        if (divided != null && sweep.currency().equals(accounts.currency())) {
-            sweep.progress.reducePending(sum(takeLaterParts(sweep, accounts.seller())));
-            sweep.divided.put(accounts.seller(), new Sweep.Divided(divided.pendingId(), List.of()));
-        }
+    /** Those that a run has yet to start, for which the gateways' funds are set aside. */
+    public List<Draw> partsOf(String seller, String currency) {
+        return dividing(seller, currency).stream()
+                .flatMap(parts -> parts.sweep().partsOf(seller).later().stream())
+                .toList();
     }
 
-    /** Whether the balance covers the amount only with parts that a run has yet to start, for which the gateways' funds are set aside. */
+    void setAllAside() {
+        open.values()
+                .forEach(sweep -> sweep.divided.forEach(
+                        (seller, planned) -> parts(sweep, seller).setAside(planned, 1)));
+    }
+
+    /** Whether the balance covers the amount only with such parts. */
     public boolean needsLaterParts(String seller, String currency, long amount) {
-        for (Sweep sweep : open.values()) {
-            Sweep.Divided divided = sweep.divided.get(seller);
-            if (divided != null
-                    && !divided.later().isEmpty()
-                    && sweep.currency().equals(currency)) {
-                BigInteger left = journal.sellerTotals(seller, currency)
-                        .balance(Account.PAYABLE)
-                        .subtract(BigInteger.valueOf(amount));
-                return left.signum() >= 0 && left.compareTo(BigInteger.valueOf(sum(divided.later()))) < 0;
-            }
-        }
-        return false;
+        BigInteger left =
+                journal.sellerTotals(seller, currency).balance(Account.PAYABLE).subtract(BigInteger.valueOf(amount));
+        return left.signum() >= 0 && left.compareTo(BigInteger.valueOf(Draw.sum(partsOf(seller, currency)))) < 0;
     }
 
-    private static long sum(List<Draw> draws) {
-        return draws.stream().mapToLong(Draw::amount).sum();
-    }
-
-    private void end(Sweep sweep, String seller, Fate fate, long amount) {
+    void end(Sweep sweep, String seller, Fate fate, long amount) {
         sweep.pending.remove(seller);
         sweep.progress.settle(fate, amount);
         if (fate != Fate.PAID) {
@@ -271,7 +292,7 @@ public final class Sweeps implements Encodable {
     }
 
     private void fileIfOver(Sweep sweep) {
-        if (!sweep.hasAccountsLeft() && sweep.pending.isEmpty()) {
+        if (!sweep.progress.over && !sweep.hasAccountsLeft() && sweep.pending.isEmpty()) {
             sweep.progress.over = true;
             open.remove(sweep.run);
             finished.add(sweep.run, sweep.progress);

@@ -4,7 +4,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
-/** A seller whose balance was above a run's minimum, and whom it didn't pay. */
+/** A seller whose balance was above a run's minimum, and what it didn't pay of that. */
 public record Unpaid(String seller, Progress.Fate fate, long amount) implements Encodable {
     @Override
     public void write(Encoder out) {

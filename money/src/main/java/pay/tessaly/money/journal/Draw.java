@@ -1,5 +1,6 @@
 package pay.tessaly.money.journal;
 
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -9,6 +10,15 @@ import pay.tessaly.money.saga.GatewayNumber;
 public record Draw(GatewayNumber gateway, long amount) implements Encodable {
     /** The most gateways that one balance is drawn on. */
     public static final int MAX_PER_BALANCE = 9;
+
+    /** Only for a gateway that is recorded. */
+    public int place() {
+        return gateway.number() - 1;
+    }
+
+    public static long sum(List<Draw> draws) {
+        return draws.stream().mapToLong(Draw::amount).sum();
+    }
 
     @Override
     public void write(Encoder out) {

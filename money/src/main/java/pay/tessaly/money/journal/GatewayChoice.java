@@ -29,6 +29,11 @@ public record GatewayChoice(Holdings own, Holdings elsewhere, int home, long amo
         return draws.size() == 1 ? draws : within(this::total);
     }
 
+    /** Whether a draw that was planned earlier can still be made. */
+    public boolean allows(Draw planned) {
+        return !elsewhere.retired().has(planned.place()) && total(planned.place()) >= planned.amount();
+    }
+
     /** What no other shard counts on, since it is left even if this one makes up for all that they have overdrawn. */
     private long uncontested(int place) {
         return own.at(place) - elsewhere.overdrawnAt(place);

@@ -1,20 +1,25 @@
 package pay.tessaly.money.journal;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.GatewayNumber;
 
 /**
- * One ledger shard's slice of the clearing account at each of several gateways, less the payouts that are on their way. It
+ * One ledger shard's slice of the clearing account at each of several gateways, less its {@link Claims}. It
  * chooses a payout's gateway, and decides nothing else. It also keeps each gateway's account as posted. With one gateway it stays empty.
  */
 public final class GatewayFunds implements Encodable {
@@ -24,7 +29,16 @@ public final class GatewayFunds implements Encodable {
     private static final int ENTRIES_TO_LOOK_BACK = 8;
 
     private final ShardHistory history;
+    private final Supplier<Map<String, Totals>> shardTotals;
+    private FeatureLevel level = FeatureLevel.V0_2;
+
+    /** What a shard below V0_6 chooses by. It misses refunds, and all that was pending when counting began. */
     private final Map<String, long[]> byCurrency = new TreeMap<>();
+
+    /** Null until the first step of counting at V0_6. */
+    private @Nullable Claims claims;
+
+    private boolean hasMovedMisplaced;
 
     private final Map<String, List<Totals>> posted = new TreeMap<>();
 
@@ -36,12 +50,52 @@ public final class GatewayFunds implements Encodable {
 
     private long oldEnd;
 
-    GatewayFunds(ShardHistory history) {
+    GatewayFunds(ShardHistory history, Supplier<Map<String, Totals>> shardTotals) {
         this.history = history;
+        this.shardTotals = shardTotals;
+    }
+
+    void upgrade(FeatureLevel next) {
+        level = next;
     }
 
     public boolean hasCountedAll() {
-        return gateways > 0 && oldFrom >= oldEnd;
+        return gateways > 0 && oldFrom >= oldEnd && (claims != null || !level.atLeast(FeatureLevel.V0_6));
+    }
+
+    /** Whether {@link #move} is due. */
+    public boolean mayHaveMisplaced() {
+        return gateways > 1 && !hasMovedMisplaced && level.atLeast(FeatureLevel.V0_6);
+    }
+
+    /** Whether {@link #in} is right. In a cluster that began with one gateway, what is yet to be counted is all at that one. */
+    public boolean isKnown() {
+        return (claims != null && gateways == 1) || isSorted();
+    }
+
+    private boolean isSorted() {
+        return hasCountedAll() && !mayHaveMisplaced();
+    }
+
+    /** Only the first call counts. */
+    public void move(List<Misplaced> all) {
+        if (mayHaveMisplaced()) {
+            hasMovedMisplaced = true;
+            for (Misplaced each : all) {
+                postedAt(each.currency(), 0).takeBack(each.posting());
+                postedAt(each.currency(), each.place()).post(each.posting());
+            }
+        }
+    }
+
+    /** Returns whether claims count from now on. The caller must then tell again of all that is set aside or on its way. */
+    public boolean startClaims() {
+        if (claims != null || !level.atLeast(FeatureLevel.V0_6)) {
+            return false;
+        }
+        claims = new Claims();
+        byCurrency.clear();
+        return true;
     }
 
     /** Counts some more of the entries from before the first such call. */
@@ -64,17 +118,32 @@ public final class GatewayFunds implements Encodable {
         }
     }
 
-    void count(Entry entry) {
-        long change = gateways == 0 ? 0 : -entry.changeOf(Account.CLEARING);
+    private void count(Entry entry) {
+        long change = -entry.changeOf(Account.CLEARING);
         if (change != 0) {
-            placeOf(entry, gateways).ifPresent(known -> add(entry.currency(), known, change));
-            int place = placeOf(entry, gateways).orElse(0);
-            List<Totals> accounts = posted.computeIfAbsent(entry.currency(), _ -> new ArrayList<>());
-            while (accounts.size() <= place) {
-                accounts.add(Totals.ofAllAccounts());
+            OptionalInt place = placeOf(entry, gateways);
+            if (claims == null && place.isPresent()) {
+                add(entry.currency(), place.getAsInt(), change);
             }
-            accounts.get(place).post(entry);
+            postedAt(entry.currency(), place.orElse(0)).post(entry);
         }
+    }
+
+    void post(Entry entry) {
+        if (gateways > 0) {
+            count(entry);
+        }
+        if (claims != null) {
+            claims.count(entry, placeOf(entry, gateways).orElse(0));
+        }
+    }
+
+    private Totals postedAt(String currency, int place) {
+        List<Totals> accounts = posted.computeIfAbsent(currency, _ -> new ArrayList<>());
+        while (accounts.size() <= place) {
+            accounts.add(Totals.ofAllAccounts());
+        }
+        return accounts.get(place);
     }
 
     /** Empty for a fee, bank transfer or break that names neither its gateway nor an owner. */
@@ -86,9 +155,20 @@ public final class GatewayFunds implements Encodable {
                 : OptionalInt.of(gateway.place(owner, gateways));
     }
 
-    /** A payout sets its amount aside when it begins, and the opposite when it ends. */
+    /** A payout tells its amount when it begins, and the opposite when it ends. */
+    public void send(GatewayNumber gateway, String seller, String currency, long amount) {
+        if (claims == null) {
+            setAside(gateway, currency, amount);
+        } else {
+            claims.moveFromFirst(currency, gateway.place(seller, gateways), amount);
+        }
+    }
+
+    /** Likewise for a payout that a run has yet to start. */
     public void setAside(GatewayNumber gateway, String currency, long amount) {
-        if (gateway.isRecorded()) {
+        if (claims != null) {
+            claims.add(currency, gateway.number() - 1, amount);
+        } else if (gateway.isRecorded()) {
             add(currency, gateway.number() - 1, -amount);
         }
     }
@@ -101,6 +181,32 @@ public final class GatewayFunds implements Encodable {
     }
 
     public Holdings in(String currency) {
+        return claims == null ? counted(currency) : unclaimed(currency, claims.in(currency));
+    }
+
+    private Holdings unclaimed(String currency, Holdings claimed) {
+        List<Totals> accounts = posted.getOrDefault(currency, List.of());
+        long[] held = new long[Math.max(1, Math.max(accounts.size(), claimed.gateways()))];
+        held[0] = available(shardTotals.get().getOrDefault(currency, Totals.ofAllAccounts()))
+                .longValue();
+        for (int place = 1; place < accounts.size(); place++) {
+            held[place] = -accounts.get(place).balance(Account.CLEARING).longValue();
+            held[0] -= held[place];
+        }
+        return new Holdings(IntStream.range(0, held.length)
+                .mapToObj(place -> held[place] - claimed.at(place))
+                .toList());
+    }
+
+    /** What all gateways hold, less the payouts and refunds that are under way. */
+    public static BigInteger available(Totals totals) {
+        return Stream.of(Account.CLEARING, Account.IN_TRANSIT, Account.REFUNDS_DUE)
+                .map(totals::balance)
+                .reduce(BigInteger.ZERO, BigInteger::add)
+                .negate();
+    }
+
+    private Holdings counted(String currency) {
         long[] held = byCurrency.get(currency);
         return held == null
                 ? Holdings.NONE
@@ -109,7 +215,7 @@ public final class GatewayFunds implements Encodable {
 
     /** Gives whether all is counted, and then the totals of each gateway's entries, by its place. */
     public Encodable postedIn(String currency) {
-        return out -> out.flag(hasCountedAll()).list(posted.getOrDefault(currency, List.of()), Totals::write);
+        return out -> out.flag(isSorted()).list(posted.getOrDefault(currency, List.of()), Totals::write);
     }
 
     GatewayChoice choice(SellerAccounts seller, long amount, Holdings elsewhere) {
@@ -135,6 +241,12 @@ public final class GatewayFunds implements Encodable {
         out.number(gateways).number(oldFrom).number(oldEnd);
         out.list(byCurrency.keySet(), (currency, to) -> in(currency).write(to.text(currency)));
         out.list(posted.entrySet(), (each, to) -> to.text(each.getKey()).list(each.getValue(), Totals::write));
+        if (level.atLeast(FeatureLevel.V0_6)) {
+            out.flag(hasMovedMisplaced).flag(claims != null);
+            if (claims != null) {
+                claims.write(out);
+            }
+        }
     }
 
     public void load(Decoder in) {
@@ -152,6 +264,10 @@ public final class GatewayFunds implements Encodable {
             posted.put(
                     in.text(),
                     new ArrayList<>(in.list(from -> Totals.ofAllAccounts().load(from))));
+        }
+        if (level.atLeast(FeatureLevel.V0_6)) {
+            hasMovedMisplaced = in.flag();
+            claims = in.flag() ? Claims.read(in) : null;
         }
     }
 }

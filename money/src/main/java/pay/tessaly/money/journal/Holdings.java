@@ -49,6 +49,18 @@ public record Holdings(List<Long> byPlace, List<Long> overdrawn, GatewaySet reti
         return new Holdings(sum(byPlace, other.byPlace), sum(overdrawn, other.overdrawn), retired.with(other.retired));
     }
 
+    /** What is overdrawn stays as it is. */
+    public Holdings plus(int place, long amount) {
+        return new Holdings(
+                sum(
+                        byPlace,
+                        IntStream.rangeClosed(0, place)
+                                .mapToObj(each -> each == place ? amount : 0)
+                                .toList()),
+                overdrawn,
+                retired);
+    }
+
     public Holdings withRetired(GatewaySet those) {
         return new Holdings(byPlace, overdrawn, those);
     }

@@ -29,13 +29,14 @@ public final class Journal implements Encodable {
         balances = new Balances(history, accountsInMemory);
         this.history = history;
         days = new Days(history);
-        gatewayFunds = new GatewayFunds(history);
+        gatewayFunds = new GatewayFunds(history, this::shardTotals);
         marks = new TimeMarks(history);
         quarterHours = new QuarterHours(history, this);
     }
 
     public void upgrade(FeatureLevel level) {
         balances.upgrade(level);
+        gatewayFunds.upgrade(level);
         countsTurnover = level.atLeast(FeatureLevel.V0_5);
         marksTimes = level.atLeast(FeatureLevel.V0_3);
         shortensRecords = level.atLeast(FeatureLevel.V0_5);
@@ -64,7 +65,7 @@ public final class Journal implements Encodable {
                 record.key(),
                 chain.add(record.kind(), record.key(), out -> record.write(posted, backToSale, out)));
         balances.post(accounts, entry, position);
-        gatewayFunds.count(entry);
+        gatewayFunds.post(entry);
         if (accounts.isAtMarker()) {
             history.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));
         }

@@ -67,6 +67,17 @@ public final class Totals implements Encodable {
         add(start(posting.account()) + CREDITS, posting.credit());
     }
 
+    void takeBack(Entry.Posting posting) {
+        subtract(start(posting.account()), posting.debit());
+        subtract(start(posting.account()) + CREDITS, posting.credit());
+    }
+
+    private void subtract(int low, long amount) {
+        long rest = words[first + low] - amount;
+        words[first + low] = rest & Long.MAX_VALUE;
+        words[first + low + 1] -= rest >>> LOW_BITS;
+    }
+
     public Totals add(Totals other) {
         for (int low = 0; low < other.length; low += 2) {
             add(low, other.words[other.first + low]);

@@ -13,6 +13,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.Payer;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Entry;
@@ -41,7 +42,7 @@ import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /** One ledger shard: the journal, balances and payouts of a range of sellers. It sums to zero on its own. */
-public final class Ledger implements SagaStateMachine, Part {
+public final class Ledger implements SagaStateMachine, Part, Payer {
     private final ShardHistory history;
     private final Journal journal;
     private final Sagas<Payout> payouts;
@@ -80,7 +81,7 @@ public final class Ledger implements SagaStateMachine, Part {
         this.history = history;
         journal = new Journal(history, accountsInMemory);
         payouts = new Sagas<>(history, Stored.PAYOUT, Payout::read);
-        finance = new Finance(history, this::level, journal, key -> payouts.find(key) != null, this::startPayout);
+        finance = new Finance(history, this::level, journal, this);
         pending = new PendingFunds(history, journal);
         declines = new Declines(history, this::level, () -> reconciler.get().failures());
     }
@@ -163,6 +164,9 @@ public final class Ledger implements SagaStateMachine, Part {
         if (payout == null) {
             return mayFail ? Verdict.SPREAD_OVER_GATEWAYS : Verdict.WOULD_FAIL;
         }
+        if (!payout.isFinal()) {
+            finance.sweeps().follow(payout);
+        }
         return payout.isFinal() && !mayFail ? Verdict.WOULD_FAIL : save(asked, payout, effects);
     }
 
@@ -236,7 +240,13 @@ public final class Ledger implements SagaStateMachine, Part {
         save(made, payout, effects);
     }
 
-    private Payout startPayout(String seller, String id, String currency, Draw draw, long nowMs, Effects effects) {
+    @Override
+    public boolean isUsed(String payoutKey) {
+        return payouts.find(payoutKey) != null;
+    }
+
+    @Override
+    public Payout start(String seller, String id, String currency, Draw draw, long nowMs, Effects effects) {
         var asked = new LedgerCommand.PayOut(
                 seller, id, currency, draw.amount(), Origin.UNKNOWN.at(draw.gateway()), Holdings.NONE);
         return save(asked, requireNonNull(begin(asked, nowMs, effects)), effects);
@@ -245,14 +255,26 @@ public final class Ledger implements SagaStateMachine, Part {
     /** Null if only several gateways together have the amount. */
     private @Nullable Payout begin(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
         Payout payout = create(asked, nowMs);
-        Holdings elsewhere = finance.knowsGateways() ? asked.elsewhere() : Holdings.NONE;
+        Holdings elsewhere = finance.knowsGateways() ? fundsBeside(asked) : Holdings.NONE;
         boolean onHold = finance.holds().stop(asked.seller());
         if (!onHold
                 && elsewhere.gateways() > 0
+                && !level.atLeast(FeatureLevel.V0_6)
                 && finance.sweeps().needsLaterParts(asked.seller(), asked.currency(), asked.amount())) {
             return null;
         }
         return payout.start(journal, onHold, elsewhere, effects) ? payout : null;
+    }
+
+    /** What a run has set aside for the same seller is this payout's to take. */
+    private Holdings fundsBeside(LedgerCommand.PayOut asked) {
+        Holdings funds = asked.elsewhere();
+        if (funds.gateways() > 0 && level.atLeast(FeatureLevel.V0_6)) {
+            for (Draw part : finance.sweeps().partsOf(asked.seller(), asked.currency())) {
+                funds = funds.plus(part.place(), part.amount());
+            }
+        }
+        return funds;
     }
 
     /** The gateway that this payout would go to now. */
@@ -263,7 +285,7 @@ public final class Ledger implements SagaStateMachine, Part {
                                         .signum()
                                 <= 0
                 ? asked.origin().gateway()
-                : journal.gatewaysFor(asked.seller(), asked.currency(), asked.amount(), asked.elsewhere())
+                : journal.gatewaysFor(asked.seller(), asked.currency(), asked.amount(), fundsBeside(asked))
                         .fewestDraws()
                         .getFirst()
                         .gateway();
@@ -376,6 +398,7 @@ public final class Ledger implements SagaStateMachine, Part {
         payouts.changed(payout, Effects.NONE);
     }
 
+    @Override
     public List<Payout> openPayouts() {
         return payouts.open();
     }

@@ -105,15 +105,15 @@ public final class Payout extends OneStepSaga {
     public void reserve(Journal journal) {
         journal.post(
                 entry(EntryKind.PAYOUT_RESERVED, "").from(new Origin(GatewayNumber.BY_HASH, requester)), createdAtMs);
-        journal.gatewayFunds().setAside(gateway, currency, amount);
+        journal.gatewayFunds().send(gateway, seller, currency, amount);
         step.open(createdAtMs);
     }
 
     /** Only while it is pending, after a restore: the lost cluster had asked that gateway for it. */
     public void moveTo(GatewayNumber other, Journal journal) {
-        journal.gatewayFunds().setAside(gateway, currency, -amount);
+        journal.gatewayFunds().send(gateway, seller, currency, -amount);
         gateway = other;
-        journal.gatewayFunds().setAside(gateway, currency, amount);
+        journal.gatewayFunds().send(gateway, seller, currency, amount);
     }
 
     public boolean settle(Outcome outcome, Journal journal, long nowMs, Effects effects) {
@@ -121,7 +121,7 @@ public final class Payout extends OneStepSaga {
             return false;
         }
         if (!step.isOpen()) {
-            journal.gatewayFunds().setAside(gateway, currency, -amount);
+            journal.gatewayFunds().send(gateway, seller, currency, -amount);
         }
         if (step.hasSucceeded()) {
             phase = Phase.PAID;

@@ -493,9 +493,16 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
 
     private List<LateFact> lateFacts(IntStream numbers, int limit) {
         return numbers.limit(limit)
-                .mapToObj(
-                        number -> LateFact.read(history.read(positionOf(number)).value()))
+                .mapToObj(number -> LateFact.read(lateFact(number).value()))
                 .toList();
+    }
+
+    ShardHistory.Item lateFact(int number) {
+        return history.read(positionOf(number));
+    }
+
+    int lateFactCount() {
+        return lateFacts;
     }
 
     private static String numberKey(int number) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,7 +92,10 @@ class FinanceTest {
 
         assertThat(desk.calls).extracting(GatewayCall::amount).containsExactly(1L, 101L, 200L, Split.MAX_AMOUNT);
         assertThat(progress().isOver()).isTrue();
-        assertThat(Fate.ALL.stream().map(progress()::of))
+        assertThat(Stream.of(Fate.CANCELED, Fate.INSUFFICIENT_FUNDS, Fate.LATER_RUN)
+                        .map(progress()::of))
+                .containsOnly(Tally.ZERO);
+        assertThat(Fate.ALL.stream().limit(5).map(progress()::of))
                 .containsExactly(
                         Tally.ZERO, tally(2, 101 + Split.MAX_AMOUNT), tally(1, 200), tally(1, 300), tally(1, 400));
     }

@@ -57,6 +57,16 @@ class GatewayChoiceTest {
     }
 
     @Test
+    void aClusterThatAddsAGatewayKnowsItsFundsBeforeItHasReadItsHistory() {
+        desk.ledger().upgrade(FeatureLevel.LATEST);
+        IntStream.range(0, 5000).forEach(sale -> desk.sell("s", "USD", "c" + sale, Split.whole(1)));
+        desk.apply(new FinanceCommand.CountGatewayFunds(1));
+        desk.restart();
+        assertThat(desk.ledger().finance().gatewayFunds().hasCountedAll()).isFalse();
+        assertThat(held()).containsExactly(5000L);
+    }
+
+    @Test
     void aPayoutSetsItsMoneyAsideAndCountsWhatOtherShardsHaveDrawn() {
         desk.ledger().upgrade(FeatureLevel.V0_5);
         desk.apply(new FinanceCommand.CountGatewayFunds(2));

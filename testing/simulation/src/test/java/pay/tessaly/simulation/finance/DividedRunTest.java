@@ -1,0 +1,99 @@
+package pay.tessaly.simulation.finance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Response;
+
+/** A run divides a balance of 2500. The first gateway's 1500 are with the bank, and the second's 1000 have yet to start. */
+class DividedRunTest {
+    private final TwoPayers shop = new TwoPayers();
+    private String atSecond = "";
+
+    @BeforeEach
+    void startRun() {
+        shop.sell(1, "s", 1500);
+        atSecond = shop.sell(2, "s", 1000);
+        shop.keepPending(1);
+        shop.startRun("r");
+        assertThat(shop.payoutsAt(1)).containsExactly(1500L);
+    }
+
+    private void letTheBankPay() {
+        shop.time.passMs(2 * TwoPayers.BANK_TAKES_MS);
+    }
+
+    @Test
+    void aRefundTakesOnlyItsOwnAmountOffTheRest() {
+        shop.refund(atSecond, "s", 1);
+        letTheBankPay();
+        assertThat(shop.run("r")).isEqualTo("completed 2499, insufficient_funds 1");
+        assertThat(shop.payoutsAt(2)).containsExactly(999L);
+    }
+
+    @Test
+    void aCancelListsTheRest() {
+        shop.call("POST", "/v1/payout-runs/r/cancel", "");
+        letTheBankPay();
+        assertThat(shop.run("r")).isEqualTo("canceled 1500, canceled 1000");
+        assertThat(shop.payoutsAt(2)).isEmpty();
+    }
+
+    @Test
+    void aSinglePayoutMayTakeSomeOfTheRest() {
+        assertThat(shop.payOut("s", 300).text("status")).isEqualTo("paid");
+        letTheBankPay();
+        assertThat(shop.run("r")).isEqualTo("completed 2200, insufficient_funds 300");
+        assertThat(shop.payoutsAt(2)).containsExactly(300L, 700L);
+    }
+
+    @Test
+    void aLaterRunTakesTheRestOver() {
+        shop.startRun("later");
+        letTheBankPay();
+        assertThat(shop.run("r")).isEqualTo("completed 1500, later_run 1000");
+        assertThat(shop.run("later")).isEqualTo("completed 1000");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            POST /v1/intake/payouts/pause | ""              | POST /v1/intake/payouts/resume
+            PUT /v1/payout-holds/all      | {'reason': 'r'} | DELETE /v1/payout-holds/all
+            """)
+    void theRestWaitsWhilePayoutsAreStopped(String stop, String body, String go) {
+        shop.call(stop.split(" ", -1)[0], stop.split(" ", -1)[1], body);
+        letTheBankPay();
+        shop.restartAll();
+        assertThat(shop.payoutsAt(2)).isEmpty();
+        shop.call(go.split(" ", -1)[0], go.split(" ", -1)[1], "");
+        shop.time.passMs(5000);
+        assertThat(shop.run("r")).isEqualTo("completed 2500");
+    }
+
+    @Test
+    void nothingStartsAtAGatewayThatIsDown() {
+        shop.sell(2, "other", 700);
+        shop.gateway(2).intercept(_ -> Response.NO_ANSWER);
+        shop.gateway(1).setWeather(Weather.INSTANT);
+        letTheBankPay();
+        shop.sell(1, "third", 50);
+        shop.startRun("later");
+        assertThat(shop.run("later")).isEqualTo("running 50");
+        assertThat(shop.world.client().get("/v1/payout-runs/later/payouts").path("payouts"))
+                .hasSize(1);
+        shop.gateway(2).intercept(_ -> null);
+        letTheBankPay();
+        assertThat(shop.run("later")).isEqualTo("completed 1750");
+    }
+
+    @Test
+    void theGatewayOfTheRestCannotBeRetired() {
+        assertThat(shop.call("PUT", "/v1/gateways/gateway-2", "{'state':'retired'}")
+                        .text("code"))
+                .isEqualTo("gateway_in_use");
+    }
+}

@@ -1,0 +1,102 @@
+package pay.tessaly.simulation.finance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.CardGateway;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.World;
+
+/** What each gateway has, as payouts and the books see it. */
+class GatewayFundsTest {
+    private static final List<String> SELLERS =
+            IntStream.range(0, 12).mapToObj(number -> "s" + number).toList();
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 1_000_000})
+    void aRunDividesOnlyWhatNoGatewayHasAndOverdrawsNone(long paidIn) {
+        var shop = new TwoPayers();
+        for (String seller : SELLERS) {
+            shop.sell(1, seller, 600);
+            shop.sell(2, seller, 400);
+        }
+        shop.addRow(1, "bank-transfers", paidIn);
+        shop.startRun("r");
+        assertThat(shop.run("r")).isEqualTo("completed 12000");
+        assertThat(shop.payoutsAt(1).size() + shop.payoutsAt(2).size()).isEqualTo(paidIn == 1 ? 13 : 12);
+        assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).allMatch(held -> held >= 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aPendingRefundKeepsItsMoney(int refunding) {
+        var shop = new TwoPayers();
+        shop.sell(3 - refunding, "s", 1000);
+        String checkout = shop.sell(refunding, "s", 1000);
+        shop.keepPending(refunding);
+        shop.refund(checkout, "s", 1000);
+        assertThat(shop.payOut("s", 1000).text("gateway")).isEqualTo("gateway-" + (3 - refunding));
+    }
+
+    @Test
+    void soDoesAPayoutThatWasPendingWhenAGatewayWasAdded() {
+        var shop = new TwoPayers(FeatureLevel.LATEST, World::addSpareGateway);
+        shop.sell(1, "s", 5000);
+        shop.keepPending(1);
+        shop.payOut("s", 5000);
+        shop.gateway(1).setWeather(Weather.INSTANT);
+        shop.call("PUT", "/v1/gateways/gateway-2", CardGateway.resourceOf(1));
+        shop.sell(2, "s", 1000);
+        shop.sell(1, "s", 10);
+        assertThat(shop.payOut("s", 1000).text("gateway")).isEqualTo("gateway-2");
+    }
+
+    @Test
+    void aShardThatIsSilentDoesNotCountAsEmpty() {
+        var shop = new TwoPayers();
+        SELLERS.forEach(seller -> shop.sell(1, seller, 1000));
+        shop.addRow(1, "bank-transfers", -12_000);
+        shop.addRow(2, "bank-transfers", 12_000);
+        for (Machine frozen : shop.world.machines()) {
+            Runnable thaw = frozen.freeze();
+            Runnable letWrite = shop.world.machines().stream()
+                    .filter(each -> !each.equals(frozen))
+                    .findFirst()
+                    .orElseThrow()
+                    .stallDisk();
+            SELLERS.forEach(seller -> shop.world
+                    .client()
+                    .insist(
+                            "PUT",
+                            "/v1/sellers/" + seller + "/payouts/" + frozen.name(),
+                            "{\"currency\": \"USD\", \"amount\": 1}",
+                            _ -> {}));
+            shop.time.passMs(1500);
+            letWrite.run();
+            shop.time.passMs(3000);
+            thaw.run();
+            shop.time.passMs(30_000);
+        }
+        assertThat(shop.payoutsAt(1)).isEmpty();
+        assertThat(shop.payoutsAt(2)).hasSize(36);
+    }
+
+    @Test
+    void feesAndTransfersFromBeforeTheUpgradeCountAtTheirOwnGateways() {
+        var shop = new TwoPayers(FeatureLevel.V0_4, World::addGateway);
+        shop.addRow(1, "bank-transfers", 500);
+        shop.addRow(2, "bank-transfers", 10_000);
+        shop.addRow(2, "bank-transfers", -3000);
+        shop.addRow(2, "fees", 25);
+        for (int restarts = 0; restarts < 2; restarts++) {
+            shop.restartAll();
+            assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(500L, 6975L);
+        }
+    }
+}
