@@ -161,11 +161,18 @@ export class Rig {
     if (status !== 0) throw new Error(`tpay ${words.join(" ")} exited ${status}; see commands.log`);
   }
 
-  /** One attempt at any node. @param {string} method @param {string} path @param {unknown} [body] @param {number} [ms] */
-  attempt(method, path, body, ms) {
+  /** Every call claims it, so that no other rule of a restore is hidden behind the era's. */
+era = "";
+
+/** One attempt at any node. @param {string} method @param {string} path @param {unknown} [body] @param {number} [ms] */
+  async attempt(method, path, body, ms) {
     const name = this.names()[randomInt(this.nodes.size)] ?? "";
-    return request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms);
-  }
+    const send = () => request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms, { "tpay-era": this.era });
+const reply = await send();
+if (reply.answer.code !== "old_era") return reply;
+this.era = reply.answer.detail.split(" ").at(-1);
+return send();
+}
 
   /** Repeats a call until it succeeds. @param {string} method @param {string} path @param {unknown} [body] */
   async api(method, path, body) {

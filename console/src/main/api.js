@@ -20,6 +20,7 @@ export class Problem extends Error {
 
 /** @type {Session} */
 export let session;
+let era = "";
 
 export const hasKey = () => sessionStorage.getItem(KEY_ITEM) !== null;
 
@@ -56,9 +57,10 @@ export function search(parameters) {
 
 /** @type {(method: string, path: string, body?: object) => Promise<Response>} */
 export async function request(method, path, body) {
-  const response = await fetch(path, {
+  const sentEra = era;
+const response = await fetch(path, {
     method,
-    headers: { authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}`, "content-type": "application/json" },
+    headers: { authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}`, "content-type": "application/json", "tpay-era": era },
     body: body && JSON.stringify(body),
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
@@ -67,6 +69,12 @@ export async function request(method, path, body) {
   });
   if (!response.ok) {
     const problem = await response.json().catch(() => ({}));
+    // The console's ids name the history, so one of the present history repeats nothing that a restore lost.
+    const current = response.headers.get("tpay-era") ?? "";
+    if (problem.code === "old_era" && current !== sentEra && (await isSameHistory())) {
+      era = current;
+      return request(method, path, body);
+    }
     throw new Problem(response.status, problem.detail ?? `the answer had the status ${response.status}`, problem.code);
   }
   return response;
@@ -77,6 +85,8 @@ export const call = async (method, path, body) => JSON.parse(await (await reques
 
 /** @type {<T>(path: string) => Promise<T>} */
 export const get = (path) => call("GET", path);
+
+const isSameHistory = async () => /** @type {Session} */ (await get("/v1/session")).history === session.history;
 
 /** Totals may pass 2^53, where a number would round. @type {(name: string, value: unknown, context?: {source: string}) => unknown} */
 function exact(_, value, context) {

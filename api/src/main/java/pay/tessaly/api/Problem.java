@@ -8,6 +8,8 @@ import pay.tessaly.money.saga.Verdict;
 
 /** An error answer, as RFC 9457 has it. Throwing one ends a request. Its detail never repeats what the client sent as a value. */
 public final class Problem extends RuntimeException {
+    public static final String ERA_HEADER = "tpay-era";
+
     private static final String TYPE = "application/problem+json";
     private static final Headers FINAL = Headers.of("content-type", TYPE);
     private static final Headers RETRIABLE = Headers.of("content-type", TYPE, "retry-after", "1");
@@ -39,6 +41,16 @@ public final class Problem extends RuntimeException {
     static Problem methodNotAllowed(String allowed) {
         Problem problem = new Problem(405, "method_not_allowed", "this path takes only " + allowed);
         problem.headers = Headers.of("content-type", TYPE, "allow", allowed);
+        return problem;
+    }
+
+    public static Problem oldEra(String current) {
+        Problem problem = new Problem(
+                409,
+                "old_era",
+                "a restore lost history, and this may repeat a request from before it; if it is new, send it with the header Tpay-Era: "
+                        + current);
+        problem.headers = Headers.of("content-type", TYPE, ERA_HEADER, current);
         return problem;
     }
 
@@ -95,10 +107,13 @@ public final class Problem extends RuntimeException {
                 new Problem(409, "leg_already_canceled", "the leg was canceled, or its hold has expired");
             case EXCEEDS_LEG ->
                 invalid("amount, fee and tax", "must each be at most the leg's, and the amount at least fee plus tax");
-            case EXCEEDS_FEE -> invalid("fee", "is more than is left of the leg's fee");
-            case EXCEEDS_TAX -> invalid("tax", "is more than is left of the leg's tax");
+            case EXCEEDS_FEE -> new Problem(422, "exceeds_fee", "fee is more than is left of the leg's fee");
+            case EXCEEDS_TAX -> new Problem(422, "exceeds_tax", "tax is more than is left of the leg's tax");
             case EXCEEDS_CHARGEBACK ->
-                invalid("fee, tax and platform_share", "add up to more than the seller still bears of this chargeback");
+                new Problem(
+                        422,
+                        "exceeds_chargeback",
+                        "fee, tax and platform_share add up to more than the seller still bears of this chargeback");
             case ALREADY_ALLOCATED ->
                 new Problem(409, "already_allocated", "the chargeback was allocated with other amounts");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller or platform", "has no leg in this checkout");
@@ -119,6 +134,11 @@ public final class Problem extends RuntimeException {
                         409,
                         "parts_unknown",
                         "the restore lost what this full refund took; send each refund of its first answer as a single one, with its id and amount, and then send this again");
+            case HOLD_IN_DOUBT ->
+                new Problem(
+                        409,
+                        "hold_in_doubt",
+                        "a restore may have lost a cancel of this checkout; send any again, and then confirm the checkout");
             case EXCEEDS_HELD ->
                 new Problem(409, "exceeds_held", "the amount is more than platform:tax holds in this currency");
             case GATEWAY_RETIRED ->

@@ -3,6 +3,7 @@ package pay.tessaly.cli;
 import java.util.List;
 import pay.tessaly.cli.adapter.CheckGatewayCommand;
 import pay.tessaly.cli.backup.BackupCommand;
+import pay.tessaly.cli.backup.OpenPayoutsCommand;
 import pay.tessaly.cli.backup.PromoteCommand;
 import pay.tessaly.cli.backup.RecoverCommand;
 import pay.tessaly.cli.backup.RestoreCommand;
@@ -84,7 +85,8 @@ final class Commands {
                     BackupCommand.class,
                     RestoreCommand.class,
                     PromoteCommand.class,
-                    RecoverCommand.class),
+                    RecoverCommand.class,
+                    OpenPayoutsCommand.class),
             new Group("Measure", BenchCommand.class, LoadCommand.class, GatewayCommand.class, RelayCommand.class));
 
     private Commands() {}

@@ -143,11 +143,18 @@ class BackupIT {
             assertThat(moneyMoved(gateway)).isEqualTo(moved);
             assertThat(booked(admin)).containsExactlyInAnyOrderElementsOf(moved);
             tpay(0, "verify", url);
-            assertThat(tpay(0, "recover", "--finish", url)).contains("no longer searched");
-            assertThat(tpay(0, "recover", "--finish", url)).contains("finished already");
+            resumeAndFinish(url);
             assertThat(cluster.crashes()).isEmpty();
         }
         aDamagedBackupIsRefused();
+    }
+
+    private void resumeAndFinish(String url) throws Exception {
+        assertThat(tpay(0, "recover", "--resume", url)).contains("Tpay-Era", "tpay open-payouts");
+        assertThat(tpay(0, "open-payouts", "--gateways=gateway-1", "--pending=/dev/null", "--old-nodes-destroyed", url))
+                .contains("Payouts are open");
+        assertThat(tpay(0, "recover", "--finish", url)).contains("no longer searched");
+        assertThat(tpay(0, "recover", "--finish", url)).contains("finished already");
     }
 
     private static AdminClient newKey(LocalCluster cluster, String name) {

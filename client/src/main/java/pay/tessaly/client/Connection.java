@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.client.TessalyException.OutcomeUnknown;
 import pay.tessaly.client.TessalyException.Rejected;
 import pay.tessaly.client.TessalyException.Unavailable;
@@ -41,6 +42,8 @@ public final class Connection implements AutoCloseable {
     private final Nodes nodes;
     private final String key;
     private final String actor;
+    private final Eras eras;
+    private final @Nullable String chosenEra;
     private final Retries retries;
     private final HttpClient http;
 
@@ -57,13 +60,17 @@ public final class Connection implements AutoCloseable {
         this.nodes = new Nodes(urls, System::nanoTime);
         this.key = key;
         actor = "";
+        eras = new Eras();
+        chosenEra = null;
         this.retries = retries;
         this.http = http.version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(CONNECT_TIMEOUT)
                 .build();
     }
 
-    private Connection(Connection shared, String actor) {
+    private Connection(Connection shared, String actor, @Nullable String chosenEra) {
+        eras = shared.eras;
+        this.chosenEra = chosenEra;
         nodes = shared.nodes;
         key = shared.key;
         this.actor = actor;
@@ -80,7 +87,15 @@ public final class Connection implements AutoCloseable {
         if (!person.matches("[ -~]*")) {
             throw new IllegalArgumentException("the actor must be printable ASCII");
         }
-        return new Connection(this, person);
+        return new Connection(this, person, chosenEra);
+    }
+
+    /** The same connections, with this {@code Tpay-Era} on each call. See {@link Tessaly#inEra}. */
+    public Connection inEra(String era) {
+        if (!era.matches("[0-9a-z]*")) {
+            throw new IllegalArgumentException("the era must be one that the cluster gave");
+        }
+        return new Connection(this, actor, era);
     }
 
     /** Returns a 2xx answer. An empty {@code json} sends no body. */
@@ -170,6 +185,7 @@ public final class Connection implements AutoCloseable {
         boolean isWrite = !method.equals("GET");
         // By this the cluster knows a late copy of a change of its settings.
         String id = UUID.randomUUID().toString();
+        Eras.Call era = eras.begin(method, target, chosenEra);
         boolean mayBeSaved = false;
         int unreachableInARow = 0;
         for (int failures = 1; ; failures++) {
@@ -181,6 +197,7 @@ public final class Connection implements AutoCloseable {
             try {
                 Reply reply = attempt(
                         id,
+                        era.era(),
                         method,
                         node + target,
                         json,
@@ -190,6 +207,9 @@ public final class Connection implements AutoCloseable {
                         askWhatItOwns(node);
                     }
                     return reply;
+                }
+                if (era.follow(reply)) {
+                    continue;
                 }
                 why = reply.detail();
                 if (!reply.isRetriable()) {
@@ -248,12 +268,15 @@ public final class Connection implements AutoCloseable {
     }
 
     /** The request's own timeout ends with the headers, so a body that stalls needs this one. */
-    private Reply attempt(String id, String method, String url, String json, Duration timeout)
+    private Reply attempt(String id, String era, String method, String url, String json, Duration timeout)
             throws IOException, InterruptedException {
         HttpRequest.Builder request = authorized(url)
                 .header("Tpay-Request-Id", id)
                 .header("Content-Type", "application/json")
                 .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));
+        if (!era.isEmpty()) {
+            request.header(Eras.HEADER, era);
+        }
         if (!actor.isEmpty()) {
             request.header("Tpay-Actor", actor);
         }

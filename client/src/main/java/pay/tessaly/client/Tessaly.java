@@ -40,6 +40,19 @@ public final class Tessaly implements AutoCloseable {
         return new Tessaly(connection.actingFor(person));
     }
 
+    /** The cluster's era, which each restore that loses history changes. It is empty until the first. */
+    public String era() throws TessalyException, InterruptedException {
+        return connection.send("GET", "/v1/era", "").json().path("era").asString();
+    }
+
+    /**
+     * A client for payments that were first sent in this {@link #era}. If a restore has lost one that failed, its repeat then gets {@code old_era},
+     * and isn't made. A client does this by itself for its own last 100,000 ids. Save the era with each id that another process may repeat.
+     */
+    public Tessaly inEra(String era) {
+        return new Tessaly(connection.inEra(era));
+    }
+
     public Checkout createCheckout(String id, Order order, Wait wait) throws TessalyException, InterruptedException {
         return call("PUT", Paths.checkout(id), "", order.toJson(), wait, Checkout.class);
     }

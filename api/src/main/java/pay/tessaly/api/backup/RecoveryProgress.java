@@ -57,6 +57,10 @@ record RecoveryProgress(List<RecoveryStatus> shards, Standing standing, boolean 
         return shards.stream().mapToInt(RecoveryStatus::lookingUp).sum();
     }
 
+    long rereading() {
+        return shards.stream().filter(RecoveryStatus::isRereading).count();
+    }
+
     int unsent() {
         return shards.stream().mapToInt(RecoveryStatus::unsent).sum();
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -22,7 +21,9 @@ import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.recovery.LaterGateways;
+import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RecoveryStatus;
 import pay.tessaly.engine.shard.Ids;
@@ -59,6 +60,8 @@ public final class RestoreRoutes {
                     writeStage(exchange, json)
                             .writeStringProperty("backup_taken_at", Json.time(backupAtMs))
                             .writeBooleanProperty("needs_gateways", LaterGateways.areInDoubt(exchange.placement()))
+                            .writeBooleanProperty("payouts_wait", PayoutGate.isAhead(exchange.placement()))
+                            .writeNumberProperty("rereading_shards", progress.rereading())
                             .writeBooleanProperty("caught_up", progress.isCaughtUp())
                             .writeBooleanProperty("can_resume", progress.isComplete())
                             .writeBooleanProperty("can_fail", progress.isOutwaited())
@@ -172,10 +175,7 @@ public final class RestoreRoutes {
         return Saga.hasOwner(text) && Ids.isValid(Saga.ownerOf(text)) && Ids.isValid(Saga.idOf(text));
     }
 
-    /**
-     * The gateway lists no pending payout, and a request that failed in the lost history looks just like a new one. So
-     * by this call an operator says that the clients have sent everything again; the rest is checked here.
-     */
+    /** By this call an operator says that the clients have sent everything again. It begins an {@link Era}, and closes the {@link PayoutGate}. */
     private static void resume(Exchange exchange) {
         requirePromoted(exchange);
         Fields body = exchange.body(Set.of("unsent"));
@@ -188,10 +188,7 @@ public final class RestoreRoutes {
             return;
         }
         if (LaterGateways.areInDoubt(exchange.placement())) {
-            throw new Problem(
-                    409,
-                    "gateways_unnamed",
-                    "a gateway may have been added after the backup; name them all with `tpay recover --gateways`");
+            throw gatewaysUnnamed();
         }
         requireComplete(exchange, progress -> {
             LostPayments.book(exchange, lost -> {
@@ -203,13 +200,21 @@ public final class RestoreRoutes {
                             progress.unsent() + " open refunds and payouts aren't at the gateway;"
                                     + " `tpay recover` lists them, and says how to fail or send them");
                 }
-                Runnable payouts = () -> lift(exchange, Intake.PAYOUTS, () -> showBooked(exchange, lost));
+                Runnable payouts = () ->
+                        lift(exchange, Intake.PAYOUTS, () -> exchange.onceSpread(() -> showBooked(exchange, lost)));
                 // Booking may have taken long, and a run may have been started again meanwhile.
                 requireComplete(
                         exchange,
                         _ -> RestoreHolds.place(exchange, lost, () -> lift(exchange, Intake.REFUNDS, payouts)));
             });
         });
+    }
+
+    static Problem gatewaysUnnamed() {
+        return new Problem(
+                409,
+                "gateways_unnamed",
+                "a gateway may have been added after the backup; name them all with `tpay recover --gateways`");
     }
 
     private static void requireComplete(Exchange exchange, Consumer<RecoveryProgress> then) {
@@ -226,13 +231,14 @@ public final class RestoreRoutes {
             throw new Problem(409, "not_reconciled", "run `tpay recover --resume` first");
         }
         boolean wasRestored = stage(exchange) != RecoveryStage.LIVE || RecoveryStage.hasOutwaited(exchange.placement());
-        exchange.configure(
-                RecoveryStage.SETTING,
-                "",
-                () -> exchange.json(
-                        200,
-                        json -> json.writeBooleanProperty("searching", false)
-                                .writeBooleanProperty("was_restored", wasRestored)));
+        new DirectoryWrites(exchange)
+                .revise(
+                        PayoutGate.PREFIX,
+                        PayoutGate::finishing,
+                        () -> exchange.json(
+                                200,
+                                json -> json.writeBooleanProperty("searching", stage(exchange) != RecoveryStage.LIVE)
+                                        .writeBooleanProperty("was_restored", wasRestored)));
     }
 
     /** An operator's own pause stays. */
@@ -241,11 +247,10 @@ public final class RestoreRoutes {
             then.run();
             return;
         }
-        new DirectoryWrites(exchange)
-                .revise(kind.setting(), now -> Map.of(kind.setting(), RestoredSettings.lifted(now, kind)), () -> {
-                    LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
-                    then.run();
-                });
+        new DirectoryWrites(exchange).revise(kind.setting(), now -> RestoredSettings.lifting(now, kind), () -> {
+            LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
+            then.run();
+        });
     }
 
     private static void requireRestored(Exchange exchange) {
@@ -269,7 +274,8 @@ public final class RestoreRoutes {
         return RecoveryStage.of(exchange.placement());
     }
 
-    private static JsonBuffer writeStage(Exchange exchange, JsonBuffer json) {
+    static JsonBuffer writeStage(Exchange exchange, JsonBuffer json) {
+        Json.optional(json, "era", Era.of(exchange.placement()));
         return json.writeStringProperty("stage", Json.name(stage(exchange)));
     }
 }

@@ -7,12 +7,15 @@ import pay.tessaly.api.ApiKey;
 import pay.tessaly.api.RestorePoint;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.backoffice.events.WebhookSuspension;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.backup.Manifest;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.metrics.LastBackup;
+import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.recovery.LaterGateways;
+import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RestoredRelease;
 import pay.tessaly.engine.shard.Intake;
@@ -47,6 +50,8 @@ public final class RestoredSettings {
         settings.putAll(WebhookSuspension.ofAll(old));
         settings.putAll(LaterGateways.afterRestoreOf(old));
         settings.putAll(RestoredRelease.afterRestoreOf(old));
+        settings.putAll(Era.NONE);
+        settings.putAll(PayoutGate.NONE);
         // A cluster that hadn't resumed may know no more than its own backup did.
         long knownUpToMs = RecoveryStage.of(old).hasResumed() ? copiedAtMs : RecoveryStage.backupAtMs(old);
         settings.put(RecoveryStage.SETTING, Long.toString(knownUpToMs));
@@ -66,8 +71,20 @@ public final class RestoredSettings {
         return RecoveryStage.PAUSE + (byOperatorToo ? ',' + BY_OPERATOR : "");
     }
 
+    /** The changes that take the restore's pause off. That of payouts is the last, and so its end is the resume. */
+    static Map<String, String> lifting(Placement placement, Intake kind) {
+        Map<String, String> changes = new TreeMap<>(Map.of(kind.setting(), lifted(placement, kind)));
+        if (kind == Intake.PAYOUTS
+                && pauses(placement, kind)
+                && placement.featureLevel().atLeast(FeatureLevel.V0_6)) {
+            changes.putAll(Era.begunIn(placement));
+            changes.putAll(PayoutGate.CLOSING);
+        }
+        return changes;
+    }
+
     /** The setting's value once the restore's pause is taken off. */
-    static String lifted(Placement placement, Intake kind) {
+    private static String lifted(Placement placement, Intake kind) {
         return placement.settings().getOrDefault(kind.setting(), "").endsWith(BY_OPERATOR) ? BY_OPERATOR : "";
     }
 }

@@ -47,6 +47,12 @@ record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
                     "recover", "can't be false, since this archive is known to lack its cluster's last payments");
         } else if (isRecovering || body.has("recover")) {
             decided.accept(isRecovering || body.flag("recover"));
+        } else if (placement.settings().containsKey(StandbySetting.FROM_COPY)) {
+            throw new Problem(
+                    409,
+                    "may_be_copy",
+                    "the old nodes used another address for the archive, so they may have gone on past its seal; run `tpay promote --recover`,"
+                            + " or `--no-recover` if it is the same store or they had stopped for good before it was copied");
         } else {
             unarchived.find(exchange, decided);
         }
@@ -76,6 +82,7 @@ record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
     private void claim(Exchange exchange, long predecessor, Runnable then) {
         Loop loop = exchange.reactor().loop();
         Uplink uplink = requireNonNull(archive.uplink(loop));
+        exchange.noteEffect();
         AtomicBoolean isOpen = new AtomicBoolean(true);
         new Promotion(uplink, uplink.calls(loop, isOpen::get), exchange.placement())
                 .claim(predecessor, loop.wallMs(), outcome -> {

@@ -43,6 +43,9 @@ public final class IntakeRoutes {
     }
 
     static String value(Placement placement, Intake kind, boolean paused) {
+        if (!paused && kind.awaitsOperator(placement)) {
+            throw new Problem(409, "not_reconciled", "the cluster was restored; run `tpay open-payouts`");
+        }
         if (!RestoredSettings.pauses(placement, kind)) {
             return paused ? "yes" : "";
         }

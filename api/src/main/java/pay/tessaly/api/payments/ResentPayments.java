@@ -23,6 +23,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.checkout.Checkout;
@@ -56,9 +57,9 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         this(gateways, () -> {});
     }
 
-    /** For one request. It searches until the restore is finished. */
+    /** For one request. It searches until the restore is finished, and refuses what is of no {@link Era} or an old one for good. */
     PaymentWrites ifNeeded(Exchange exchange, Runnable rules) {
-        return RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE
+        return RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE && EraRoutes.saysItIsNew(exchange)
                 ? direct(rules)
                 : new ResentPayments(gateways, rules);
     }
@@ -200,7 +201,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         return RefundTerms.grossOf(refund.amount(), refund.reason());
     }
 
-    private static Command booking(Exchange exchange, Transfer transfer, GatewayOperation shown) {
+    public static Command booking(Exchange exchange, Transfer transfer, GatewayOperation shown) {
         return transfer instanceof CheckoutCommand.AskRefund refund
                 ? new RestorationCommand.BookRefund(refund, shown.parent(), shown.id(), shown.traceStatus())
                         .withTerms(shown.reason(), exchange.placement().featureLevel())
@@ -278,12 +279,19 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         return hasResumed(exchange)
                 ? () -> {
                     rulesIfUntraced.run();
+                    requireEra(exchange);
                     asNew.run();
                 }
                 : () -> {
                     throw Problem.of(Verdict.ofUntraced(
                             gateways.apply(exchange.reactor()).weakestProfile().promisesBounds()));
                 };
+    }
+
+    private static void requireEra(Exchange exchange) {
+        if (!EraRoutes.saysItIsNew(exchange)) {
+            throw Problem.oldEra(Era.of(exchange.placement()));
+        }
     }
 
     private static boolean hasResumed(Exchange exchange) {
@@ -295,6 +303,9 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         RecoveryStage stage = RecoveryStage.of(exchange.placement());
         if (stage == RecoveryStage.STANDBY) {
             throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
+        }
+        if (stage == RecoveryStage.LIVE) {
+            requireEra(exchange);
         }
         boolean isOutwaited = RecoveryStage.isOutwaited(exchange.placement());
         searchUntilAnswered(

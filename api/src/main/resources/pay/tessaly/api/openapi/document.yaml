@@ -17,6 +17,7 @@ info:
     Give all attempts of a change to keys, webhooks, pauses or nodes the same random `Tpay-Request-Id` header, so that a
     late copy is dropped. Any write may have a `Tpay-Actor` header of up to 255 characters, which names whom the key's holder acts for.
     It is saved beside the key's name, and isn't checked.
+    After a restore that lost history, a new checkout, refund or payout gets 409 `old_era` unless its `Tpay-Era` header is that of `GET /v1/era`.
 servers:
   - url: http://127.0.0.1:7101
     description: The first node of `tpay up`

@@ -206,9 +206,22 @@ calls:
     description: Only once clients have sent all their requests again.
     body: Resumption
     answers: {200: LostPayments}
+  POST /v1/restore/pending:
+    operationId: bookPendingPayouts
+    summary: Book the payouts that the providers show as pending
+    description: Call it after the resume, once the gateways are named, and at least once. A payout that no gateway shows gets 409 `not_shown`.
+    body: PendingPayouts
+    answers: {200: PendingPayoutsBooked}
+  POST /v1/restore/payouts:
+    operationId: openPayouts
+    summary: Let a restored cluster make new payouts
+    description: It gets 409 `gateways_unnamed`, `pending_unlisted`, `old_key_missing` or `old_key_works` until each of those is seen to.
+    body: OldNodes
+    answers: {200: Promoted}
   DELETE /v1/restore:
     operationId: finishRestore
     summary: Stop searching the gateway before each new payment
+    description: While payouts wait, it takes effect only once they are opened.
     answers: {200: RestoreEnd}
   POST /v1/gateway/events:
     operationId: takeGatewayCallback
@@ -455,6 +468,9 @@ schemas:
     properties:
       backup_taken_at: {$ref: Time}
       needs_gateways: {type: boolean, description: 'A gateway may have been added after the backup, so the recovery waits for their names.'}
+      payouts_wait: {type: boolean}
+      rereading_shards: {type: integer, minimum: 0, description: "After the resume, the shards that still search for old operations that have failed. Payouts wait for them."}
+      era: {type: string}
       caught_up: {type: boolean}
       open_payout_breaks: {$ref: Count}
       stage: {$ref: RecoveryStage}
@@ -479,6 +495,7 @@ schemas:
     type: object
     required: [stage]
     properties:
+      era: {type: string}
       stage: {$ref: RecoveryStage}
   LostPayments:
     type: object
@@ -486,6 +503,7 @@ schemas:
     properties:
       stage: {$ref: RecoveryStage}
       booked: {$ref: Count}
+      era: {type: string}
       posting: {$ref: Count}
       overstated_count: {$ref: Count}
       overstated: {type: array, description: The sellers whose balances may be too high., items: {$ref: Id}}
@@ -509,6 +527,26 @@ schemas:
     type: object
     properties:
       unsent: {type: string, enum: [send]}
+  Era:
+    type: object
+    required: [era]
+    properties:
+      era: {type: string, description: Empty unless a restore has lost history and was resumed.}
+  PendingPayouts:
+    type: object
+    properties:
+      references: {type: array, description: Left out if there are none., minItems: 1, maxItems: 100, items: {type: string}}
+  PendingPayoutsBooked:
+    type: object
+    required: [booked]
+    properties:
+      booked: {$ref: Count}
+  OldNodes:
+    type: object
+    description: Exactly one of the two.
+    properties:
+      old_keys: {type: array, maxItems: 100, items: {type: string}, description: "The lost cluster's gateway keys, which every gateway must refuse."}
+      old_nodes: {type: string, enum: [destroyed]}
   RestoreEnd:
     type: object
     required: [searching]

@@ -24,6 +24,17 @@ calls:
     description: The gateway is asked at once how the challenge went. It is safe at any time, and only saves waiting.
     query: [wait, until]
     answers: {200: Checkout, 202: Checkout}
+  GET /v1/era:
+    operationId: getEra
+    summary: The era that a new payment must name in `Tpay-Era`
+    description: Save it with the payment's id before the first attempt, and send the saved one with every repeat.
+    answers: {200: Era}
+  POST /v1/checkouts/{id}/confirm:
+    operationId: confirmCheckout
+    summary: After a restore, say that every cancel of a manual checkout has been sent again
+    description: Until then, the capture of one from before the resume gets 409 `hold_in_doubt`, if it has several legs or no card part.
+    query: [wait, until]
+    answers: {200: Checkout, 202: Checkout}
   POST /v1/checkouts/{id}/cancel:
     operationId: cancelCheckout
     summary: Undo a checkout

@@ -29,7 +29,7 @@ public final class PromoteCommand extends RemoteCommand implements Callable<Inte
                 This cluster is the live one. It books what the gateway shows, and makes no new payment yet.
                 Its backup or archive may lack payments, so see that every old node is stopped, and the gateways' keys are replaced.
                 Reinstate the keys and webhooks that are still good, if you haven't yet.
-                If the cluster has ever added a gateway, add any that it lacks, and name them all with `tpay recover --gateways`.
+                Add any gateway that it lacks, and name them all with `tpay recover --gateways`.
                 Have your services send their requests since then again, with the same ids. Then run `tpay recover`.""" : "This cluster is the live one.");
         return 0;
     }

@@ -48,7 +48,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     @Option(
             names = "--resume",
             description =
-                    "Resume checkouts, captures, refunds and payouts. Only once clients have sent all theirs again, those that are still pending too.")
+                    "Resume checkouts, captures and refunds. Only once clients have sent all theirs again. Payouts then wait for `tpay open-payouts`.")
     private boolean resume;
 
     @Option(names = "--send-unsent", description = "On resuming, send the unsent refunds and payouts.")
@@ -94,14 +94,14 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (report.path("overstated_count").asInt() == 0) {
             report.put("booked", Math.max(mostTakenUp, report.path("booked").asInt()));
         }
-        if (finish) {
-            remote().call("DELETE", RESTORE);
+        if (finish && !remote().call("DELETE", RESTORE).path("searching").asBoolean(false)) {
             report.put("stage", "live");
         }
         addOpenRuns(report.putArray("open_runs"));
         ArrayNode paused = report.putArray("paused");
         remote().get("/v1/intake").forEachEntry((kind, state) -> {
-            if (state.asString("").equals("paused")) {
+            if (state.asString("").equals("paused")
+                    && !(kind.equals("payouts") && report.path("payouts_wait").asBoolean(false) && report.has("era"))) {
                 paused.add(kind);
             }
         });
@@ -235,11 +235,28 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             lines.add("These payout runs pay once you resume, so cancel any that was canceled or isn't wanted: "
                     + joined(report.path("open_runs")));
         }
+        if (paused) {
+            lines.add("""
+                    What came after %s and left no trace at the gateway is lost unless it is sent again: cancels, releases,
+                    payments with no card part, adjustments, remittances, allocations, payout holds and changes of settings.
+                    An authorization from then that was never captured stays on its card until it expires, unless its checkout is sent again.""".formatted(report.path("backup_taken_at").asString("the backup")));
+        }
         lines.add(paused ? """
                 New payments are still paused, since the gateway lists neither pending payouts nor requests that failed.
                 Once your services have sent all theirs again, and their captures, cancels and releases, run `tpay recover --resume`.""" : describeResumed(report.path("paused")));
+        if (report.has("era")) {
+            lines.add("""
+                    Each new checkout, refund and payout now needs the header `Tpay-Era: %s`. Never add it to the repeat of an older request.
+                    Confirm each older manual checkout before its capture, once its cancels have been sent again: `tpay checkout confirm ID`.""".formatted(report.path("era").asString()));
+        }
+        if (!paused && report.path("payouts_wait").asBoolean(false)) {
+            lines.add("New payouts still wait for `tpay open-payouts`.");
+        }
         if (finish) {
-            lines.add("The gateway is no longer searched first.");
+            lines.add(
+                    report.path("stage").asString().equals("live")
+                            ? "The gateway is no longer searched first."
+                            : "The gateway is searched first until then, and no longer.");
         }
         return String.join("\n", lines);
     }

@@ -246,6 +246,13 @@ public final class CheckoutCommands extends PaymentCommand {
         expect(remote().callAndWait("POST", Paths.checkout(id), "/cancel", "", patience.afterWrite()), "compensated");
     }
 
+    @Command(
+            description =
+                    "After a restore, say that every cancel of a manual checkout has been sent again, so that the rest can be captured.")
+    void confirm(@Parameters(paramLabel = "ID", description = ID) String id) throws InterruptedException {
+        output.say(remote().call("POST", Paths.checkout(id) + "/confirm"), "The checkout is confirmed.");
+    }
+
     /** How much goes back, and who bears it. */
     static final class RefundAmounts {
         @Option(names = "--amount", required = true, paramLabel = "MINOR_UNITS", description = Money.MINOR_UNITS)

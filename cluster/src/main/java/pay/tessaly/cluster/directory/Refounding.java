@@ -21,7 +21,7 @@ public final class Refounding {
     private final Placement placement;
 
     /**
-     * @param addedSettings they go over the old ones, of which only the mark of a standby is left out
+     * @param addedSettings they go over the old ones, of which only the mark of a standby is left out. An empty value removes one
      * @throws IllegalArgumentException if these members can't hold the shards
      */
     public Refounding(Placement old, long clusterId, List<Member> members, Map<String, String> addedSettings) {
@@ -43,6 +43,7 @@ public final class Refounding {
         Map<String, String> settings = new TreeMap<>(old.settings());
         settings.remove(StandbySetting.NAME);
         settings.putAll(addedSettings);
+        settings.values().removeIf(String::isEmpty);
         settings.put(Placement.NAME_SETTING, old.clusterName());
         old.splits().all().stream()
                 .filter(split -> split.stage() == Split.Stage.NEW)

@@ -88,9 +88,14 @@ public final class Placement implements Encodable {
         return (T) (known != null ? known : derived.computeIfAbsent(reader, _ -> reader.apply(this)));
     }
 
-    /** The settings whose names start so. */
+    /** The settings whose names start so. A restore by release 0.5 left empty ones at some nodes, which count as none. */
     public Map<String, String> settingsUnder(String prefix) {
-        return settings.subMap(prefix, prefix + Character.MAX_VALUE);
+        Map<String, String> found = settings.subMap(prefix, prefix + Character.MAX_VALUE);
+        if (found.containsValue("") && featureLevel().atLeast(FeatureLevel.V0_6)) {
+            found = new TreeMap<>(found);
+            found.values().removeIf(String::isEmpty);
+        }
+        return found;
     }
 
     /** The same version, with other shards and settings. */

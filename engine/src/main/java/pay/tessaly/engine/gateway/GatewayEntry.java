@@ -67,6 +67,10 @@ public record GatewayEntry(
         return state == State.RETIRED || state == State.CLOSED;
     }
 
+    public GatewayEntry withKey(String sealed) {
+        return new GatewayEntry(place, name, state, url, sealed, sealedSecret, keyTtlMs, profile, rates);
+    }
+
     public GatewayEntry in(State other) {
         return new GatewayEntry(place, name, other, url, sealedKey, sealedSecret, keyTtlMs, profile, rates);
     }

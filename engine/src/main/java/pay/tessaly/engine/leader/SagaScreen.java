@@ -55,6 +55,9 @@ abstract class SagaScreen<C extends Command> {
         if (kind.awaitsStore(view.newest())) {
             return Answer.unavailable("new " + Json.name(kind) + " wait until the archive's store is back");
         }
+        if (kind.awaitsOperator(view.newest())) {
+            return Answer.unavailable("the cluster was restored, and new payouts wait for `tpay open-payouts`");
+        }
         return kind.isPaused(view.newest()) ? Answer.unavailable("new " + Json.name(kind) + " are paused") : null;
     }
 

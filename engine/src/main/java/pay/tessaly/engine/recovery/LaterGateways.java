@@ -15,7 +15,7 @@ import pay.tessaly.engine.metrics.LastBackup;
  * Keeps a restore from overlooking a gateway that was added after its backup, and making that gateway's payments again.
  * Neither the backup nor another gateway has a trace of it, so an operator must name the gateways.
  *
- * <p>A cluster that never adds one is spared that step. So its first one is added only once its latest backup
+ * <p>A cluster that never adds one need not take that step until the {@link PayoutGate}. So its first one is added only once its latest backup
  * says to ask. If an older backup is restored, a resent request that names the gateway raises the question.
  */
 public final class LaterGateways {
@@ -47,7 +47,7 @@ public final class LaterGateways {
     public static boolean mayBeAdded(Placement placement) {
         return ALLOWED.equals(placement.settings().get(EXPECTED))
                 || !placement.settings().containsKey(LastBackup.SETTING)
-                || !RecoveryStage.of(placement).hasResumed();
+                || PayoutGate.isAhead(placement);
     }
 
     /** The settings of a cluster that is restored from this one, and has lost its latest changes. */
@@ -68,6 +68,10 @@ public final class LaterGateways {
                                         .getOrDefault(RETIRED_IN_BACKUP, "")
                                         .split(",", -1))
                                 .contains(Integer.toString(gateway.place())));
+    }
+
+    public static boolean areNamed(Placement placement) {
+        return placement.settings().entrySet().containsAll(NAMED.entrySet());
     }
 
     /** While they are, no search proves that a payment wasn't made. */

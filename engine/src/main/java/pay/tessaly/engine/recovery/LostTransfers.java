@@ -146,18 +146,14 @@ final class LostTransfers {
 
     private void search(Decline ifFailed) {
         searches.find(ifFailed.ref(), () -> true, result -> {
-            GatewayOperation shown = result.operations().stream()
-                    .filter(each -> each.id().equals(ifFailed.operation()))
-                    .findFirst()
-                    .orElse(null);
-            if (shown == null && !result.isFinal()) {
+            boolean isShown =
+                    result.operations().stream().anyMatch(each -> each.id().equals(ifFailed.operation()));
+            if (!isShown && !result.isFinal()) {
                 leader.later(SEARCH_AGAIN_MS, () -> search(ifFailed));
                 return;
             }
             unanswered--;
-            if (shown != null
-                    && shown.traceStatus() == Trace.Status.DECLINED
-                    && shown.isFor(ifFailed.amount(), ifFailed.currency())) {
+            if (result.showsFailure(ifFailed)) {
                 save(ifFailed);
             }
         });

@@ -47,6 +47,7 @@ public final class Recovery implements Calls {
     private final SincePromotion sincePromotion;
     private final Searches searches;
     private final LostTransfers lostTransfers;
+    private final LostFailures lostFailures;
     private final HeldCalls held;
     private final @Nullable DoubtedCheckouts doubted;
     private final Leader leader;
@@ -58,6 +59,7 @@ public final class Recovery implements Calls {
     private Recovery(
             Reactor reactor,
             Leader leader,
+            int shardId,
             SagaStateMachine sagas,
             CallDispatcher dispatcher,
             Gateways gateways,
@@ -71,6 +73,7 @@ public final class Recovery implements Calls {
         sincePromotion = new SincePromotion(reactor, gateways);
         searches = new Searches(reactor, leader, gateways, feed, sincePromotion);
         lostTransfers = new LostTransfers(reactor, leader, sagas, history, gateways, feed, searches, sincePromotion);
+        lostFailures = new LostFailures(reactor, leader, shardId, sagas, history, gateways, searches);
         held = new HeldCalls(reactor, leader, dispatcher, searches, lostTransfers, this::isOutdated);
         doubted = sagas instanceof Orchestrator shard
                 ? new DoubtedCheckouts(
@@ -85,6 +88,7 @@ public final class Recovery implements Calls {
     public static @Nullable Recovery ifNeeded(
             Reactor reactor,
             Leader leader,
+            int shardId,
             SagaStateMachine sagas,
             CallDispatcher dispatcher,
             Gateways gateways,
@@ -94,7 +98,7 @@ public final class Recovery implements Calls {
                 || (sagas instanceof Orchestrator shard
                         ? shard.restoration().count() > 0
                         : RecoveryStage.hasOutwaited(reactor.view().placement()));
-        return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateways, feed, history) : null;
+        return isNeeded ? new Recovery(reactor, leader, shardId, sagas, dispatcher, gateways, feed, history) : null;
     }
 
     /** @param askHome gives the home shard's answer, or null */
@@ -153,6 +157,30 @@ public final class Recovery implements Calls {
 
     @Override
     public @Nullable Answer refusal(CheckoutCommand command) {
+        Answer refusal = refusalByStage(command);
+        return refusal == null && capturesWhatMayBeCanceled(command)
+                ? Answer.ok(Verdict.HOLD_IN_DOUBT::writeReply)
+                : refusal;
+    }
+
+    private boolean capturesWhatMayBeCanceled(CheckoutCommand command) {
+        return switch (command) {
+            case CheckoutCommand.CaptureLeg leg -> mayHaveLostCancel(leg.id(), hold -> hold.awaitsCallOn(leg.seller()));
+            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
+                action == CheckoutCommand.Action.CAPTURE && mayHaveLostCancel(id, hold -> hold.perLeg() == null);
+            default -> false;
+        };
+    }
+
+    private boolean mayHaveLostCancel(String id, Predicate<Checkout> wouldBeCaptured) {
+        return !Era.of(reactor.view().placement()).isEmpty()
+                && sagas instanceof Orchestrator shard
+                && shard.find(id) instanceof Checkout checkout
+                && wouldBeCaptured.test(checkout)
+                && shard.restoration().mayHaveLostCancel(checkout);
+    }
+
+    private @Nullable Answer refusalByStage(CheckoutCommand command) {
         return switch (command) {
             case CheckoutCommand.Submit submit
             when !stage().hasResumed() && sagas.find(submit.id()) == null ->
@@ -169,6 +197,7 @@ public final class Recovery implements Calls {
             case CheckoutCommand.OfRestore(RestorationCommand.RefundAllToSources refund) ->
                 refusalOfUntraced(refund.subject(), refund.asked());
             case CheckoutCommand.RefundAll refund when isReplaying() -> refusalOfUntraced(refund.checkout(), refund);
+            case CheckoutCommand.OfRestore(RestorationCommand.Confirm(String id)) -> refusalUnlessKnown(id);
             case CheckoutCommand.OfRestore _ -> refusalInStandby();
             case CheckoutCommand.Signal(String id, CheckoutCommand.Action action) ->
                 refusal(
@@ -275,7 +304,8 @@ public final class Recovery implements Calls {
                 (doubted == null ? 0 : doubted.count())
                         + (lostRuns == null ? 0 : lostRuns.count())
                         + held.examiningCount()
-                        + lostTransfers.count());
+                        + lostTransfers.count(),
+                PayoutGate.isClosed(reactor.view().newest()) && lostFailures.isReading());
     }
 
     /** Null while the leader is still reading its breaks. */
@@ -324,6 +354,9 @@ public final class Recovery implements Calls {
         searches.proceed();
         held.tick();
         lostTransfers.tick();
+        if (sincePromotion.isOutwaited()) {
+            lostFailures.tick();
+        }
         if (doubted != null) {
             doubted.tick();
         }

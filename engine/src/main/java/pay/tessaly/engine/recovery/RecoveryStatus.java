@@ -13,11 +13,12 @@ import pay.tessaly.money.saga.OperationRef;
  * @param unsent how many open refunds and payouts the gateway hasn't shown
  * @param listed a page of those, in the order of their keys
  * @param lookingUp how many payments wait for their record at the gateway to be read
+ * @param isRereading whether payouts wait for {@link LostFailures}
  */
-public record RecoveryStatus(long sincePromotionMs, int unsent, List<Unsent> listed, int lookingUp)
+public record RecoveryStatus(long sincePromotionMs, int unsent, List<Unsent> listed, int lookingUp, boolean isRereading)
         implements Encodable {
     public static final int MAX_LISTED = 100;
-    static final RecoveryStatus OVER = new RecoveryStatus(Long.MAX_VALUE, 0, List.of(), 0);
+    static final RecoveryStatus OVER = new RecoveryStatus(Long.MAX_VALUE, 0, List.of(), 0, false);
 
     /** The lost cluster's last request can run until this long after it has stopped. */
     private static final long IN_FLIGHT_MS = 35_000;
@@ -40,6 +41,9 @@ public record RecoveryStatus(long sincePromotionMs, int unsent, List<Unsent> lis
             to.text(each.currency).number(each.amount);
         });
         out.number(lookingUp);
+        if (isRereading) {
+            out.flag(true);
+        }
     }
 
     /** Only from a node at V0_4. */
@@ -48,6 +52,7 @@ public record RecoveryStatus(long sincePromotionMs, int unsent, List<Unsent> lis
                 in.number(),
                 in.count(),
                 in.list(from -> new Unsent(OperationRef.read(from), from.text(), from.number())),
-                in.count());
+                in.count(),
+                in.remaining() > 0 && in.flag());
     }
 }

@@ -16,7 +16,9 @@ import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.ShardFeed;
+import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -32,7 +34,14 @@ final class Searches {
      * @param operations those that were asked for under the reference, whatever their terms, oldest first
      * @param isFinal whether nothing of the lost cluster's can turn up later
      */
-    record Result(List<GatewayOperation> operations, boolean isFinal) {}
+    record Result(List<GatewayOperation> operations, boolean isFinal) {
+        boolean showsFailure(Decline asked) {
+            return operations.stream()
+                    .anyMatch(each -> each.id().equals(asked.operation())
+                            && each.traceStatus() == Trace.Status.DECLINED
+                            && each.isFor(asked.amount(), asked.currency()));
+        }
+    }
 
     private record Search(
             OperationRef ref,

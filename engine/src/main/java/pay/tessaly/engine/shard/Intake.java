@@ -5,6 +5,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.money.saga.Saga;
 
 /** The kinds of new work that an operator can pause. Work that was accepted before goes on to its end. */
@@ -20,7 +21,14 @@ public enum Intake {
     }
 
     public boolean isPaused(Placement placement) {
-        return placement.settings().containsKey(setting) || StandbySetting.isOn(placement) || awaitsStore(placement);
+        return placement.settings().containsKey(setting)
+                || StandbySetting.isOn(placement)
+                || awaitsStore(placement)
+                || awaitsOperator(placement);
+    }
+
+    public boolean awaitsOperator(Placement placement) {
+        return this == PAYOUTS && PayoutGate.isClosed(placement);
     }
 
     /** Whether it waits for the archive's store to record that nothing else does. */

@@ -101,6 +101,9 @@ public final class Checkout implements Saga {
     /** It was sent again after a restore, and its record at the gateway has yet to be read. */
     boolean resent;
 
+    /** In a restored shard: it was made as a new one, or its client has confirmed it. It holds for the count in {@link #restores}. */
+    boolean vouchedFor;
+
     int unposted;
     long deadlineMs;
     long changedAtMs;
@@ -132,6 +135,7 @@ public final class Checkout implements Saga {
                 id, order, Text.of(origin.requester().key()), origin.requester().actor(), steps, context.nowMs());
         checkout.hasReleasedForm = !context.level().atLeast(FeatureLevel.V0_5);
         steps.holdLacksTerms = checkout.hasReleasedForm;
+        checkout.vouchedFor = context.isRestored() && context.level().atLeast(FeatureLevel.V0_6);
         checkout.changedAtMs = context.nowMs();
         checkout.deadlineMs = checkout.firstDeadlineMs();
         if (order.needsCard()) {

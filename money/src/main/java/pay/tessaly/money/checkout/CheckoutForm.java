@@ -39,6 +39,7 @@ final class CheckoutForm {
     private static final int DEADLINE_MOVED = 64;
 
     private static final int HOLD_LACKS_TERMS = 128;
+    private static final int VOUCHED_FOR = 256;
 
     private static final int GATEWAY = 1;
     private static final int ACTOR = 2;
@@ -66,6 +67,7 @@ final class CheckoutForm {
                         | (checkout.capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
                         | (checkout.heardDecline ? HEARD_DECLINE : 0)
                         | (checkout.resent ? RESENT : 0)
+                        | (checkout.vouchedFor ? VOUCHED_FOR : 0)
                         | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
                         | (steps.voidNamesLegs ? VOID_NAMES_LEGS : 0)
                         | (deadlineMoved ? DEADLINE_MOVED : 0)
@@ -116,6 +118,7 @@ final class CheckoutForm {
         checkout.capturesInDoubt = (flags & CAPTURES_IN_DOUBT) != 0;
         checkout.heardDecline = (flags & HEARD_DECLINE) != 0;
         checkout.resent = (flags & RESENT) != 0;
+        checkout.vouchedFor = (flags & VOUCHED_FOR) != 0;
         steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
         steps.holdLacksTerms = (flags & HOLD_LACKS_TERMS) != 0;
         steps.voidNamesLegs = (flags & VOID_NAMES_LEGS) != 0;

@@ -8,6 +8,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
@@ -66,6 +67,32 @@ public final class Restoration implements Encodable {
         return count > 0 && shard.find(sagaKey) instanceof Checkout checkout && doubts(checkout);
     }
 
+    /** The cancel of one leg among several makes no call, and nor does that of an order with no card. */
+    public boolean mayHaveLostCancel(Checkout checkout) {
+        return (!checkout.vouchedFor || checkout.resent || checkout.restores != count)
+                && count > 0
+                && checkout.awaitsCaptureRequest()
+                && (checkout.order().legCount() > 1 || !checkout.order().needsCard());
+    }
+
+    private Reply confirm(String id, Context context) {
+        if (!(shard.find(id) instanceof Checkout checkout)) {
+            return Verdict.NOT_FOUND;
+        }
+        if (doubts(checkout)) {
+            return Verdict.WOULD_FAIL;
+        }
+        if (mayHaveLostCancel(checkout)) {
+            checkout.resent = false;
+            checkout.restores = count;
+            checkout.vouchedFor = true;
+            checkout.hasReleasedForm = false;
+            shard.changed(checkout, context);
+            context.effects().accepted(Act.of("checkout.confirmed", "").about(id, ""));
+        }
+        return checkout;
+    }
+
     /** Whether the fact that is being booked counts as having come after its checkout's end. */
     boolean takesFactsAsLate() {
         return takesFactsAsLate;
@@ -83,6 +110,7 @@ public final class Restoration implements Encodable {
             case RestorationCommand.Relocate found -> GatewayMoves.relocate(found, shard, context);
             case RestorationCommand.Reallocate(ChargebackAllocation asked) ->
                 shard.clawbacks().allocate(asked, true, context);
+            case RestorationCommand.Confirm(String id) -> confirm(id, context);
             case RestorationCommand.BookRefund refund -> book(refund, context);
             case RestorationCommand.RefundToSources refund -> shard.refunding().askWithoutCard(refund.asked(), context);
             case RestorationCommand.RefundAllToSources refund ->
@@ -116,6 +144,7 @@ public final class Restoration implements Encodable {
         Consumer<Consumer<Reinstatement>> take = step -> {
             if (shard.find(id) instanceof Checkout checkout && !checkout.isFinal()) {
                 checkout.resent = false;
+                checkout.vouchedFor = false;
                 checkout.restores = count;
                 step.accept(new Reinstatement(checkout, traces, context));
                 shard.changed(checkout, context);

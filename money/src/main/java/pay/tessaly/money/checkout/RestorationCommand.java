@@ -72,6 +72,14 @@ public sealed interface RestorationCommand extends Command {
         }
     }
 
+    /** Its client says that every cancel of this checkout has been sent again. */
+    record Confirm(String subject) implements RestorationCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_6;
+        }
+    }
+
     /** An allocation that finance repeats before the resume. */
     record Reallocate(ChargebackAllocation asked) implements RestorationCommand {
         @Override
@@ -154,6 +162,7 @@ public sealed interface RestorationCommand extends Command {
             case Relocate(String id, GatewayNumber gateway, GatewaySet abandoned) ->
                 abandoned.write(out.number(9).text(id).number(gateway.number()));
             case Reallocate(ChargebackAllocation asked) -> asked.write(out.number(4));
+            case Confirm(String id) -> out.number(10).text(id);
             case BookRefund refund -> refund.writeFields(out.number(2));
             case RefundToSources refund -> refund.asked.write(out.number(3));
             case RefundAllToSources refund -> refund.asked.write(out.number(3));
@@ -171,6 +180,7 @@ public sealed interface RestorationCommand extends Command {
             }
             case 9 -> new Relocate(in.text(), GatewayNumber.of(in.count()), GatewaySet.read(in));
             case 4 -> new Reallocate(ChargebackAllocation.read(in));
+            case 10 -> new Confirm(in.text());
             case 2 -> BookRefund.read(in);
             case 3 ->
                 switch (CheckoutCommand.read(in)) {

@@ -39,7 +39,9 @@ public enum Verdict implements Reply {
     /** A refund or payout would go to a gateway that takes none. */
     GATEWAY_RETIRED,
     /** After a restore: the records don't say what a full refund took. */
-    PARTS_UNKNOWN;
+    PARTS_UNKNOWN,
+    /** After a restore: a cancel of the hold may have been lost. */
+    HOLD_IN_DOUBT;
 
     public static final List<Verdict> ALL = List.of(values());
 

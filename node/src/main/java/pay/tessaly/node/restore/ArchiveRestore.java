@@ -114,6 +114,7 @@ public final class ArchiveRestore {
         ArchiveSetting.Stage stage = old.stage().trails() ? ArchiveSetting.Stage.CATCHING_UP : ArchiveSetting.Stage.ON;
         copy.settings.put(
                 ArchiveSetting.NAME, new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url).value());
+        copy.settings.put(StandbySetting.FROM_COPY, old.url().equals(url) ? "" : "yes");
         copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(old.clusterId(), copy.endMs));
         return copy;
     }

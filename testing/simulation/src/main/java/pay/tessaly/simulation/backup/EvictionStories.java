@@ -49,7 +49,7 @@ public final class EvictionStories implements Scenario {
             EvictionStories::allRestartWithoutTheStore,
             EvictionStories::refundsStayOpenThroughASlowSplit,
             EvictionStories::refundsAreLostWithATrailingArchive,
-            EvictionStories::manyAreBookedFromASlowStore);
+            EvictionStories::manyAreFetchedAtOnce);
 
     public static final int COUNT = STORIES.size();
 
@@ -228,16 +228,20 @@ public final class EvictionStories implements Scenario {
     }
 
     /** A call has no time to fetch their orders one after another. */
-    private void manyAreBookedFromASlowStore() {
-        int lost = loseRefunds(EvictedOrders.COUNT - 1).size();
+    private void manyAreFetchedAtOnce() {
+        loseRefunds(EvictedOrders.COUNT - 1);
         RestoreSteps steps = new RestoreSteps(world);
         steps.await("can_resume");
-        store.delay(1000, 1000);
-        long startMs = time.nowMs();
+        orders.rest();
+        Runnable answer = store.hangRanges();
+        long before = store.rangesRead();
+        client.call("POST", "/v1/restore/book", "", _ -> {});
+        time.passMs(400);
+        long fetches = store.rangesRead() - before;
+        time.count("pages fetched at once", fetches);
+        Violation.unless(fetches > 1, "only %d pages are fetched at once", fetches);
+        answer.run();
         steps.book();
-        Violation.unless(
-                time.nowMs() - startMs < 10_000, "%d refunds took %d ms to book", lost, time.nowMs() - startMs);
-        store.delay(1, 1);
     }
 
     /** The third and the fourth fail late. Returns their checkouts. */

@@ -88,6 +88,25 @@ record RestoreSteps(World world) {
     }
 
     Reply resume(String body) {
+        Reply resumed = resumeSales(body);
+        openPayouts();
+        return resumed;
+    }
+
+    /** The list of pending payouts is empty, so those must have been found in another way. */
+    void openPayouts() {
+        if (world.client()
+                .await("GET", "/v1/restore", "")
+                .body()
+                .path("payouts_wait")
+                .asBoolean(false)) {
+            nameKnownGateways();
+            require("pending", "{}");
+            require("payouts", "{\"old_nodes\": \"destroyed\"}");
+        }
+    }
+
+    Reply resumeSales(String body) {
         await("can_resume");
         return require("resume", body);
     }

@@ -155,9 +155,12 @@ public final class TrailingStories implements Scenario {
         loseWithoutTheStoresWord(() -> sell("/v1/checkouts/second"));
         String claim = new Names(operator.liveClusterId()).successor();
         BooleanSupplier isClaimed = () -> store.objects().containsKey(claim);
+        Runnable mend = store.refuseWrites(_ -> isClaimed.getAsBoolean());
         time.repeat(
                 1000, () -> !isClaimed.getAsBoolean(), () -> client.call("POST", "/v1/restore/promote", "", _ -> {}));
         Violation.unless(time.passUntil(isClaimed, MINUTE_MS), "the archive wasn't claimed");
+        world.machines().forEach(Machine::destroy);
+        mend.run();
         loseAll();
         expect(operator.tryToPromote(), "stage", "replaying");
     }

@@ -25,10 +25,17 @@ public final class Client {
 
     private final World world;
     private final Timeline time;
+    private String era = "";
+    private boolean followsEra = true;
 
     Client(World world) {
         this.world = world;
         time = world.time();
+    }
+
+    /** By default each call claims to be new, so that no other rule of a restore is hidden behind that of the era. */
+    public void stayInEra() {
+        followsEra = false;
     }
 
     public void call(String method, String target, String json, Consumer<Reply> then) {
@@ -41,7 +48,8 @@ public final class Client {
 
     public void callWithKey(
             String key, Machine machine, String method, String target, String json, Consumer<Reply> then) {
-        Headers headers = Headers.of("authorization", "Bearer " + key, "content-type", "application/json");
+        Headers headers =
+                Headers.of("authorization", "Bearer " + key, "content-type", "application/json", "tpay-era", era);
         Request request = new Request(method, target, headers, json.getBytes(UTF_8));
         long sentUs = time.nowUs();
         time.trace(() -> "a client calls " + machine + ": " + describe(request));
@@ -58,7 +66,12 @@ public final class Client {
                                     && response.headers().get("retry-after") != null),
                     "a refusal doesn't say that it is retriable: %s",
                     reply);
-            then.accept(reply);
+            if (followsEra && reply.text("code").equals("old_era")) {
+                era = String.valueOf(response.headers().get("tpay-era"));
+                callWithKey(key, machine, method, target, json, then);
+            } else {
+                then.accept(reply);
+            }
         });
     }
 

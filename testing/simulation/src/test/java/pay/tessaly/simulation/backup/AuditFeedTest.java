@@ -108,6 +108,9 @@ class AuditFeedTest {
                 .containsExactly(
                         "restore.advanced promote by admin",
                         "restore.advanced resume by admin",
+                        "restore.advanced gateways by admin",
+                        "restore.advanced pending by admin",
+                        "restore.advanced payouts by admin",
                         "restore.advanced finish by admin");
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -62,17 +61,32 @@ class LaterGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "restore-misses-a-later-gateway", withExceptions = AssertionError.class)
     void anOlderBackupThatIsResumedAtOnceMakesNothingTwice() {
         restoreFromBeforeB();
         time.passMs(100_000);
         once("POST", "/v1/restore/resume", "{}");
         time.passMs(1000);
+        world.client().stayInEra();
         order(AT_B);
         order(ORDER.formatted(""));
         time.passMs(5000);
         payOut();
+        once("PUT", "/v1/payout-runs/run", "{\"currency\": \"USD\"}");
         assertOneCaptureAndOnePayout();
+
+        assertThat(addB().status()).isEqualTo(200);
+        steps.openPayouts();
+        assertThat(world.client().get("/v1/sellers/s/payouts/p").path("status").asString())
+                .isEqualTo("paid");
+        assertOneCaptureAndOnePayout();
+    }
+
+    @Test
+    void theRestoredNodesHaveNoEmptySettingThatGossipWouldDrop() {
+        restore(backUp());
+
+        assertThat(world.machines())
+                .allMatch(machine -> !machine.node().view().newest().settings().containsValue(""));
     }
 
     @Test

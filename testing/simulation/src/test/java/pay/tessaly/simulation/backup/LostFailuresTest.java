@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -100,9 +99,22 @@ class LostFailuresTest {
     }
 
     @Test
-    @ExpectedToFail(value = "restore-forgets-failed-capture", withExceptions = AssertionError.class)
     void andWithoutOne() {
         assertThat(payableAfterLostCaptureFailure(false)).isZero();
+    }
+
+    @Test
+    void soAreARefundAndAPayoutInTheBackup() {
+        sell(false);
+        shop.refund("c", "a", 100);
+        shop.payOut("b", "p", 5);
+        shop.backUp();
+        shop.failLate(OperationType.REFUND);
+        shop.failLate(OperationType.PAYOUT);
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+
+        assertNothingMoved();
     }
 
     @Test

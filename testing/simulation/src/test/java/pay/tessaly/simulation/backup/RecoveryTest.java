@@ -232,6 +232,7 @@ class RecoveryTest {
         shop.post("c/cancel");
         shop.restoreAndPromote();
         shop.steps.resume("{}");
+        shop.post("c/confirm");
         shop.post("c/legs/a/capture");
         shop.post("c/legs/b/cancel");
 

@@ -84,6 +84,7 @@ class RejectedAfterRestoreTest {
         capture(1000, 0);
         shop.world.time().passMs(failingS * 1000L);
         restore(isFinished);
+        shop.post("c/confirm");
         shop.post("c/capture");
 
         assertThat(shop.call("GET", "/v1/checkouts/c?wait=8", "").text("status"))
@@ -179,6 +180,7 @@ class RejectedAfterRestoreTest {
         shop.world.time().passMs(60_000);
 
         assertThat(capture(600, 0)).isEqualTo("declined");
+        shop.post("c/confirm");
         shop.post("c/legs/b/capture");
         assertThat(shop.call("GET", "/v1/checkouts/c?wait=5", "").text("status"))
                 .isEqualTo("completed");

@@ -76,6 +76,7 @@ class ReleasedClusterTest {
         steps.promote();
         steps.nameGateways("gateway-1", "b");
         steps.resume("{}");
+        call("POST", "checkouts/cardless/confirm", "");
         assertGoesOn();
     }
 

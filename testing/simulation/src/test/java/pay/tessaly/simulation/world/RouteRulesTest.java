@@ -63,6 +63,7 @@ class RouteRulesTest {
                         "GET /v1/checkouts/x/full-refunds/x",
                         "GET /v1/checkouts/x/timeline",
                         "GET /v1/checkouts/x/legs/x/funds",
+                        "GET /v1/era",
                         "GET /v1/node/checkouts");
         assertThat(calls(route -> route.access() == Route.Access.CHECKOUT && Scope.SUPPORT.allows(route)))
                 .containsExactlyInAnyOrder(

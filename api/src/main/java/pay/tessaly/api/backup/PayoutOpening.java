@@ -1,0 +1,192 @@
+package pay.tessaly.api.backup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import pay.tessaly.api.DirectoryWrites;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fanout;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.payments.ResentPayments;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.AccountReader;
+import pay.tessaly.engine.gateway.EveryGateway;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayLinks;
+import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.gateway.Gateways;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.recovery.LaterGateways;
+import pay.tessaly.engine.recovery.PayoutGate;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Trace;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Saga;
+
+/** The calls that open the {@link PayoutGate}. Each can be repeated. */
+public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gateways) {
+    private static final int MAX_LISTED = 100;
+
+    public List<Route> routes() {
+        return List.of(
+                new Route("POST", "/v1/restore/pending", Route.Access.ADMIN, this::bookPending),
+                new Route("POST", "/v1/restore/payouts", Route.Access.ADMIN, this::open));
+    }
+
+    private void bookPending(Exchange exchange) {
+        Fields body = exchange.body(Set.of("references"));
+        List<String> listed = body.has("references") ? body.texts("references") : List.of();
+        if (listed.size() > MAX_LISTED) {
+            throw body.invalid("references", "must be at most " + MAX_LISTED);
+        }
+        var references = new References(exchange.placement().clusterName());
+        List<OperationRef> refs = new ArrayList<>();
+        for (String reference : listed) {
+            OperationRef ref = references.parse(reference);
+            if (ref == null || ref.kind() != OperationRef.Kind.PAYOUT) {
+                throw body.invalid(
+                        "references[" + refs.size() + ']',
+                        "must be that of a payout of this cluster, as in " + references.cluster() + ":p:SELLER:ID:1");
+            }
+            refs.add(ref);
+        }
+        Runnable show = () -> exchange.json(200, json -> json.writeNumberProperty("booked", refs.size()));
+        if (!isWaiting(exchange) && RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE) {
+            throw Problem.notFound("this cluster isn't recovering from a restore");
+        }
+        long wallMs = exchange.reactor().loop().wallMs();
+        Fanout.forEach(
+                refs,
+                (ref, done) -> book(exchange, ref, done),
+                () -> new DirectoryWrites(exchange)
+                        .revise(PayoutGate.PREFIX, _ -> PayoutGate.listed(wallMs), () -> exchange.onceSpread(show)));
+    }
+
+    private void book(Exchange exchange, OperationRef ref, Runnable done) {
+        new EveryGateway(gateways.apply(exchange.reactor()), true)
+                .search(
+                        ref,
+                        (result, found) -> exchange.run(() -> {
+                            GatewayOperation shown = found.stream()
+                                    .max(GatewayOperation.FURTHEST_LAST)
+                                    .orElseThrow(() -> result == GatewayResult.Nothing.NOT_FOUND
+                                            ? new Problem(
+                                                    409,
+                                                    "not_shown",
+                                                    "no gateway shows the payout " + Saga.key(ref.owner(), ref.part()))
+                                            : Problem.unavailable("a gateway's search doesn't answer"));
+                            if (shown.traceStatus() == Trace.Status.DECLINED) {
+                                done.run();
+                                return;
+                            }
+                            var taken =
+                                    new LedgerCommand.PayOut(ref.owner(), ref.part(), shown.currency(), shown.amount());
+                            exchange.write(
+                                    exchange.placement().owner(ShardKinds.LEDGER, ref.owner()),
+                                    ResentPayments.booking(exchange, taken, shown),
+                                    _ -> done.run());
+                        }));
+    }
+
+    private void open(Exchange exchange) {
+        Fields body = exchange.body(Set.of("old_keys", "old_nodes"));
+        if (body.has("old_keys") == body.has("old_nodes")
+                || (body.has("old_nodes") && !body.text("old_nodes").equals("destroyed"))) {
+            throw body.invalid("old_keys", "must list the lost cluster's gateway keys, unless old_nodes is destroyed");
+        }
+        Runnable show = () -> exchange.json(200, json -> RestoreRoutes.writeStage(exchange, json));
+        if (!isWaiting(exchange)) {
+            show.run();
+            return;
+        }
+        long listedAtMs = PayoutGate.listedAtMs(exchange.placement())
+                .orElseThrow(() -> new Problem(
+                        409,
+                        "pending_unlisted",
+                        "give the provider's list of pending payouts first, even if it is empty"));
+        Runnable save = () -> new DirectoryWrites(exchange)
+                .revise(PayoutGate.PREFIX, PayoutGate::opening, () -> exchange.onceSpread(show));
+        Runnable ifFenced = () -> requireBooked(exchange, listedAtMs, save);
+        if (body.has("old_keys")) {
+            requireRevoked(exchange, body.texts("old_keys"), ifFenced);
+        } else {
+            ifFenced.run();
+        }
+    }
+
+    private static boolean isWaiting(Exchange exchange) {
+        Placement placement = exchange.placement();
+        if (!RecoveryStage.of(placement).hasResumed()) {
+            throw new Problem(409, "not_reconciled", "run `tpay recover --resume` first");
+        }
+        if (PayoutGate.isClosed(placement) && !LaterGateways.areNamed(placement)) {
+            throw RestoreRoutes.gatewaysUnnamed();
+        }
+        return PayoutGate.isClosed(placement);
+    }
+
+    /** A payout that was paid just before the list was made is only in the feed. */
+    private static void requireBooked(Exchange exchange, long listedAtMs, Runnable then) {
+        long sinceListedMs = exchange.reactor().loop().wallMs() - listedAtMs;
+        RecoveryProgress.read(exchange, "", progress -> {
+            if (progress.standing().lagMs() > sinceListedMs) {
+                throw Problem.unavailable("the gateways' feeds have yet to be read up to the list of pending payouts");
+            }
+            if (progress.rereading() > 0) {
+                throw Problem.unavailable(
+                        "old operations are still being read again, to find those that failed after the backup");
+            }
+            LostPayments.book(exchange, lost -> {
+                lost.requirePosted();
+                RestoreHolds.place(exchange, lost, then);
+            });
+        });
+    }
+
+    private void requireRevoked(Exchange exchange, List<String> oldKeys, Runnable then) {
+        List<GatewayEntry> accounts = GatewayRoster.of(exchange.placement()).all().stream()
+                .filter(entry -> entry.state() != GatewayEntry.State.CLOSED)
+                .toList();
+        if (oldKeys.size() > MAX_LISTED || !oldKeys.stream().allMatch(key -> key.matches("[!-~]{1,4096}"))) {
+            throw Problem.invalid("old_keys", "must be at most " + MAX_LISTED + " keys of printable ASCII");
+        }
+        long inUse = accounts.stream().map(links::keyOf).distinct().count();
+        if (Set.copyOf(oldKeys).size() < inUse) {
+            throw new Problem(
+                    409, "old_key_missing", "the gateways have " + inUse + " keys, and each one's old key is needed");
+        }
+        Fanout.forEach(
+                accounts,
+                (entry, next) ->
+                        Fanout.forEach(oldKeys, (key, done) -> requireRefused(exchange, entry, key, done), next),
+                then);
+    }
+
+    private void requireRefused(Exchange exchange, GatewayEntry entry, String key, Runnable then) {
+        new AccountReader(exchange.reactor(), links)
+                .read(
+                        entry.withKey(links.seal().close(key)),
+                        reading -> exchange.run(() -> {
+                            if (reading.account() != null) {
+                                throw new Problem(
+                                        409,
+                                        "old_key_works",
+                                        "the gateway " + entry.name()
+                                                + " still takes an old key, so an old node could pay too; revoke it");
+                            }
+                            if (!reading.refusesKey()) {
+                                throw Problem.unavailable(
+                                        "the gateway " + entry.name() + " doesn't say whether it takes an old key");
+                            }
+                            then.run();
+                        }));
+    }
+}

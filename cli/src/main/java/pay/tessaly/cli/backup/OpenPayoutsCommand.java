@@ -1,0 +1,95 @@
+package pay.tessaly.cli.backup;
+
+import static pay.tessaly.cli.remote.Remote.fields;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cli.remote.RemoteCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "open-payouts",
+        description = {
+            "Let a restored cluster pay sellers again, after `tpay recover --resume`.",
+            "It needs three facts that no gateway tells, and without which a balance could be paid twice."
+        })
+public final class OpenPayoutsCommand extends RemoteCommand implements Callable<Integer> {
+    private static final String OLD_KEYS = "TPAY_OLD_GATEWAY_KEYS";
+    private static final String RESTORE = "/v1/restore";
+    private static final int REFERENCES_A_CALL = 20;
+
+    @Option(
+            names = "--gateways",
+            required = true,
+            split = ",",
+            paramLabel = "NAME",
+            description = "Every gateway that the lost cluster had, retired ones too.")
+    private List<String> gateways = new ArrayList<>();
+
+    @Option(
+            names = "--pending",
+            required = true,
+            paramLabel = "FILE",
+            description =
+                    "The reference of each payout that the providers show as pending, one a line. It may be empty, and may have others too.")
+    private Path pending;
+
+    @Option(
+            names = "--old-nodes-destroyed",
+            description = "No old node can ever start again. Otherwise " + OLD_KEYS
+                    + " must have their gateway keys, parted by spaces, and the gateways must refuse those.")
+    private boolean areDestroyed;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        String oldKeys = System.getenv().getOrDefault(OLD_KEYS, "").strip();
+        if (oldKeys.isEmpty() != areDestroyed) {
+            throw CommandFailure.misuse(
+                    "either set " + OLD_KEYS + " to the revoked gateway keys, or give --old-nodes-destroyed");
+        }
+        List<String> references = Files.readAllLines(pending).stream()
+                .map(String::strip)
+                .filter(line -> !line.isEmpty())
+                .toList();
+        if (remote().find(RESTORE).path("payouts_wait").asBoolean(false)) {
+            remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
+            awaitRereading();
+            // An empty list is sent too.
+            for (int from = 0; from == 0 || from < references.size(); from += REFERENCES_A_CALL) {
+                List<String> some = references.subList(from, Math.min(references.size(), from + REFERENCES_A_CALL));
+                remote().call("POST", RESTORE + "/pending", fields("references", some.isEmpty() ? null : some));
+            }
+        }
+        JsonNode answer = remote().call(
+                        "POST",
+                        RESTORE + "/payouts",
+                        areDestroyed
+                                ? fields("old_nodes", "destroyed")
+                                : fields("old_keys", List.of(oldKeys.split("\\s+", -1))));
+        boolean isPaused = remote().get("/v1/intake").path("payouts").asString().equals("paused");
+        output.say(
+                answer,
+                isPaused
+                        ? "The restore no longer keeps payouts back, but they are still paused. See `tpay resume payouts`."
+                        : "Payouts are open.");
+        return 0;
+    }
+
+    private void awaitRereading() throws InterruptedException {
+        for (int polls = 0; remote().get(RESTORE).path("rereading_shards").asInt(0) > 0; polls++) {
+            if (polls == 0) {
+                System.err.println(
+                        "Waiting: old operations are being read again, to find those that failed after the backup");
+            }
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package pay.tessaly.engine.recovery;
+
+import java.util.Map;
+import pay.tessaly.cluster.placement.Placement;
+
+/**
+ * Names the time since the resume of a restore that lost history. The repeat of a request that failed without a trace looks just like a
+ * new request, so from then on a new one must say that it is new, by naming the era.
+ */
+public final class Era {
+    private static final String SETTING = "era";
+
+    public static final Map<String, String> NONE = Map.of(SETTING, "");
+
+    private Era() {}
+
+    /** Empty until such a resume. A restore that loses nothing keeps it. */
+    public static String of(Placement placement) {
+        return placement.settings().getOrDefault(SETTING, "");
+    }
+
+    public static Map<String, String> begunIn(Placement placement) {
+        return Map.of(SETTING, Long.toString(placement.clusterId(), Character.MAX_RADIX));
+    }
+}

@@ -1,0 +1,28 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.world.MemoryStore;
+import pay.tessaly.simulation.world.World;
+
+/** A take-over that seals a copy of the store, which the old nodes never read. */
+class CopiedArchiveTest {
+    @Test
+    void isNotPromotedAsIfItHadStoppedThem() {
+        Shop shop = new Shop();
+        World world = shop.world;
+        shop.call("PUT", Enabling.PATH, "{\"url\": \"" + MemoryStore.OTHER_URL + "\"}");
+        world.time().passMs(20_000);
+        shop.sell("c", "a");
+        world.store().objects().putAll(world.storeAt(MemoryStore.OTHER_URL).objects());
+        var operator = new ArchiveOperator(world);
+        operator.start(operator.takeOver(() -> {}), 3);
+
+        assertThat(operator.tryToPromote().text("code")).isEqualTo("may_be_copy");
+        assertThat(shop.steps.require("promote", "{\"recover\": true}").text("stage"))
+                .isEqualTo("replaying");
+    }
+}
