@@ -6,7 +6,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
@@ -81,10 +80,10 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
             exchange.write(shard, resent, then);
         };
         Runnable ifUntraced = order.needsCard() || hasResumed(exchange) ? onceResumed(exchange, asNew) : asResent;
-        ifUnknown(
+        ifUnknownAndAdmitted(
                 exchange,
                 shard,
-                findOrAdmit(exchange, submit.id(), order),
+                new Instruction.AdmitAhead(submit.id(), order),
                 asNew,
                 () -> search(
                         exchange,
@@ -115,10 +114,10 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
                     }
                     asNew.run();
                 });
-        ifUnknown(
+        ifUnknownAndAdmitted(
                 exchange,
                 shard,
-                findOrAdmit(exchange, Saga.key(ref.owner(), ref.part()), null),
+                new Instruction.AdmitAhead(Saga.key(ref.owner(), ref.part()), null),
                 asNew,
                 () -> search(exchange, ref, shown -> hasTermsOf(transfer, shown), ifUntraced, ifShown));
     }
@@ -211,10 +210,18 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
     }
 
     /** After the resume, searches for requests that are then refused would use up the gateway's rate limit. */
-    private static Encodable findOrAdmit(Exchange exchange, String key, @Nullable Order order) {
-        return RecoveryStage.of(exchange.placement()) == RecoveryStage.SEARCHING
-                ? new Instruction.AdmitAhead(key, order)
-                : find(key);
+    private void ifUnknownAndAdmitted(
+            Exchange exchange, Shard shard, Instruction.AdmitAhead asked, Runnable ifKnown, Runnable search) {
+        if (RecoveryStage.of(exchange.placement()) != RecoveryStage.SEARCHING) {
+            ifUnknown(exchange, shard, find(asked.key()), ifKnown, search);
+        } else if (new EveryGateway(gateways.apply(exchange.reactor()), true).isBehind()) {
+            // Its admission would lapse before its search is answered.
+            ifUnknown(exchange, shard, find(asked.key()), ifKnown, () -> {
+                throw new Problem(429, "overloaded", "the card gateway is at its rate limit");
+            });
+        } else {
+            ifUnknown(exchange, shard, asked, ifKnown, search);
+        }
     }
 
     private static Query find(String key) {

@@ -17,7 +17,15 @@ import pay.tessaly.money.saga.OperationRef;
  * @param asksRetired false once the restore is finished, so that a closed account doesn't stop payouts for good
  */
 public record EveryGateway(Gateways gateways, boolean asksRetired) {
+    private static final long MAX_WAIT_MS = 100;
+
     private record Answer(GatewayResult result, List<GatewayOperation> operations) {}
+
+    /** Whether this reactor's searches are queuing up behind a rate limit. */
+    public boolean isBehind() {
+        return gateways.roster().all().stream()
+                .anyMatch(entry -> gateways.at(entry.place()).readWaitMs() > MAX_WAIT_MS);
+    }
 
     /** Like {@link Gateway#searchAny}. Of a payout that several have, it gives the operations of the one that has got furthest. */
     public void search(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +55,7 @@ public final class GatewayScheduler {
     private final GatewayHealth health;
     private final CallMeters callMeters = new CallMeters();
     private final GatewayBudget budget;
+    private final ArrayDeque<Long> readsQueuedMs = new ArrayDeque<>();
     private final CallTimeouts timeouts;
     private final Meters meters;
     private final Set<InFlightCall> unknown = new HashSet<>();
@@ -260,10 +262,17 @@ public final class GatewayScheduler {
 
     /** For a read that belongs to no open call, and is safe whenever it leaves. It must show its answer to the observer. */
     void readInTurn(Consumer<Consumer<GatewayResult>> read) {
+        readsQueuedMs.add(loop.nowMs());
         budget.enqueue(Priority.SHOPPER_READ, false, loop, () -> {
+            readsQueuedMs.remove();
             long askedMs = loop.nowMs();
             read.accept(answer -> observeRead(Priority.SHOPPER_READ, answer, askedMs));
         });
+    }
+
+    /** How long the oldest such read has waited for its turn. */
+    long readWaitMs() {
+        return readsQueuedMs.isEmpty() ? 0 : loop.nowMs() - readsQueuedMs.element();
     }
 
     /** For one that has had its turn in this lane. */
