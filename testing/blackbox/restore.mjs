@@ -126,8 +126,8 @@ export async function restore(stage) {
     script.resumed = { from, to: now() + 1000 };
     await sleep(1000);
     traffic.resumed.abort();
-const names = (await rig.api("GET", "/v1/gateways")).gateways.map((/** @type {{name: string}} */ { name }) => name);
-await rig.tpay("open-payouts", "--gateways", names.join(), "--pending", "/dev/null", "--old-nodes-destroyed");
+    const names = (await rig.api("GET", "/v1/gateways")).gateways.map((/** @type {{name: string}} */ { name }) => name);
+    await rig.tpay("open-payouts", "--gateways", names.join(), "--pending", "/dev/null", "--old-nodes-destroyed");
     if (writes > 0) throw new Error(`the gateway got ${writes} calls before the resume`);
   });
   await step("every checkout that was saved is final within 60 s of the resume", async () => {

@@ -162,17 +162,18 @@ export class Rig {
   }
 
   /** Every call claims it, so that no other rule of a restore is hidden behind the era's. */
-era = "";
+  era = "";
 
-/** One attempt at any node. @param {string} method @param {string} path @param {unknown} [body] @param {number} [ms] */
+  /** One attempt at any node. @param {string} method @param {string} path @param {unknown} [body] @param {number} [ms] */
   async attempt(method, path, body, ms) {
     const name = this.names()[randomInt(this.nodes.size)] ?? "";
-    const send = () => request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms, { "tpay-era": this.era });
-const reply = await send();
-if (reply.answer.code !== "old_era") return reply;
-this.era = reply.answer.detail.split(" ").at(-1);
-return send();
-}
+    const send = () =>
+      request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms, { "tpay-era": this.era });
+    const reply = await send();
+    if (reply.answer.code !== "old_era") return reply;
+    this.era = reply.answer.detail.split(" ").at(-1);
+    return send();
+  }
 
   /** Repeats a call until it succeeds. @param {string} method @param {string} path @param {unknown} [body] */
   async api(method, path, body) {

@@ -58,9 +58,13 @@ export function search(parameters) {
 /** @type {(method: string, path: string, body?: object) => Promise<Response>} */
 export async function request(method, path, body) {
   const sentEra = era;
-const response = await fetch(path, {
+  const response = await fetch(path, {
     method,
-    headers: { authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}`, "content-type": "application/json", "tpay-era": era },
+    headers: {
+      authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}`,
+      "content-type": "application/json",
+      "tpay-era": era,
+    },
     body: body && JSON.stringify(body),
     cache: "no-store",
     signal: AbortSignal.timeout(TIMEOUT_MS),
