@@ -412,8 +412,8 @@ drill_take_over() {
   await "it is promoted" "$tpay" promote --url "$(url 1)" >>"$folder/restore.log"
   note "promoted"
   require_load
-  # Nothing is accepted during the outage, so only the audit counts. Orders that were never answered may leave holds.
-  report || jq -e '.partial_because == [] and (.broken_promises | del(.stray_hold)) == {}' "$folder/report.json" >/dev/null
+  # Nothing is accepted during the outage, so only the audit counts.
+  report || jq -e '.partial_because == [] and .broken_promises == {}' "$folder/report.json" >/dev/null
   exit
 }
 

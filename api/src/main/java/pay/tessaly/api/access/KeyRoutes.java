@@ -21,6 +21,7 @@ import pay.tessaly.api.KeyLimits;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Scope;
+import pay.tessaly.api.SettingsRead;
 import pay.tessaly.api.Times;
 import pay.tessaly.api.Valid;
 import pay.tessaly.base.FeatureLevel;
@@ -40,7 +41,7 @@ public final class KeyRoutes {
 
     public static final List<Route> ALL = List.of(
             new Route("POST", "/v1/keys", Route.Access.ADMIN, KeyRoutes::create),
-            new Route("GET", "/v1/keys", Route.Access.ADMIN, KeyRoutes::list),
+            new Route("GET", "/v1/keys", Route.Access.ADMIN, new SettingsRead(KeyRoutes::list)),
             new Route("DELETE", "/v1/keys/{name}", Route.Access.ADMIN, KeyRoutes::revoke),
             new Route("POST", "/v1/keys/{name}/reinstate", Route.Access.ADMIN, KeyRoutes::reinstate));
 

@@ -15,6 +15,7 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.SettingsRead;
 import pay.tessaly.cluster.archive.control.ArchiveControl;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.gateway.GatewayEntry;
@@ -39,7 +40,7 @@ public final class RestoreRoutes {
     public static List<Route> all(ArchiveControl archive) {
         StandbyPromotion standby = new StandbyPromotion(archive, new UnarchivedPayments());
         return List.of(
-                new Route("GET", "/v1/restore", Route.Access.READ, RestoreRoutes::show),
+                new Route("GET", "/v1/restore", Route.Access.READ, new SettingsRead(RestoreRoutes::show)),
                 new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, exchange -> promote(exchange, standby))
                         .that(Trait.SERVES_IN_STANDBY),
                 new Route("POST", "/v1/restore/gateways", Route.Access.ADMIN, RestoreRoutes::confirmGateways),

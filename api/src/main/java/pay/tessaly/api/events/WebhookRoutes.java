@@ -14,6 +14,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.SettingsRead;
 import pay.tessaly.backoffice.events.Delivery;
 import pay.tessaly.backoffice.events.EventQuery;
 import pay.tessaly.backoffice.events.EventTypes;
@@ -42,7 +43,7 @@ public record WebhookRoutes(Seal seal) {
                 new Route("PUT", WEBHOOKS + "/{id}", Route.Access.ADMIN, this::put),
                 new Route("DELETE", WEBHOOKS + "/{id}", Route.Access.ADMIN, WebhookRoutes::remove),
                 new Route("POST", WEBHOOKS + "/{id}/reinstate", Route.Access.ADMIN, WebhookRoutes::reinstate),
-                new Route("GET", WEBHOOKS, Route.Access.ADMIN, WebhookRoutes::list));
+                new Route("GET", WEBHOOKS, Route.Access.ADMIN, new SettingsRead(WebhookRoutes::list)));
     }
 
     /** A webhook that exists keeps its place and, unless it is given another, its secret, so a new address misses nothing. */

@@ -137,7 +137,7 @@ public final class ArchiveRestore {
         Source source = source();
         Placement placement = source.placement();
         try (Replay<OfflineShard> replay = open(source, work)) {
-            Cut cut = new Cut(placement, replay, foreground.wallMs());
+
             // All is settled before anything is read, or a slow reading would lengthen the next, and be spoiled by a
             // new leader.
             Replay.Start start = startOf(source, replay);
@@ -155,6 +155,8 @@ public final class ArchiveRestore {
                 requireSameSplits(source);
                 replay.requireSameLeaders(start);
             }
+            long endMs = source.endMs();
+            Cut cut = new Cut(placement, replay, endMs);
             replay.load(start);
             if (!reaches.isEmpty()) {
                 cut.align(reaches);
@@ -163,13 +165,12 @@ public final class ArchiveRestore {
             cut.check();
             cut.acknowledge();
             foreground.forEach(replay.shards(), ShardReplay::finish);
-            return copyOf(source, replay, newClusterId);
+            return copyOf(source, replay, newClusterId, endMs);
         }
     }
 
-    private Copy copyOf(Source source, Replay<OfflineShard> replay, long newClusterId) {
+    private Copy copyOf(Source source, Replay<OfflineShard> replay, long newClusterId, long endMs) {
         Placement placement = source.placement();
-        long endMs = source.endMs();
         Map<Integer, Long> historyEnds = new HashMap<>();
         replay.shards().forEach(shard -> historyEnds.put(shard.shard().id(), shard.archivedEnd()));
         Map<String, String> settings = new HashMap<>(

@@ -34,6 +34,7 @@ final class Cut {
     private final List<ShardReplay<OfflineShard>> checkouts;
     private final long nowMs;
 
+    /** @param nowMs the date of what it posts. That is by the cluster's clocks, since nothing vouches for this machine's */
     Cut(Placement placement, Replay<OfflineShard> replay, long nowMs) {
         this.placement = placement;
         this.replay = replay;

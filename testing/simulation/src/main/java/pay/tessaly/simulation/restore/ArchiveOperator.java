@@ -31,6 +31,7 @@ public final class ArchiveOperator implements Foreground {
     private final Disk work;
     private long startedMs;
     private boolean acceptsLoss;
+    private long wallErrorMs;
 
     public ArchiveOperator(World world) {
         this.world = world;
@@ -52,6 +53,10 @@ public final class ArchiveOperator implements Foreground {
     /** As with {@code --accept-data-loss}, from now on. */
     public void acceptLoss() {
         acceptsLoss = true;
+    }
+
+    public void setWallErrorMs(long errorMs) {
+        wallErrorMs = errorMs;
     }
 
     public long liveClusterId() {
@@ -124,6 +129,6 @@ public final class ArchiveOperator implements Foreground {
 
     @Override
     public long wallMs() {
-        return Timeline.EPOCH_MS + time.nowMs();
+        return Timeline.EPOCH_MS + time.nowMs() + wallErrorMs;
     }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,9 +24,13 @@ import pay.tessaly.cluster.objects.ArchiveKey;
 import pay.tessaly.cluster.objects.EncryptedStore;
 import pay.tessaly.cluster.restore.BlockingStore;
 import pay.tessaly.cluster.restore.Succession;
+import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Wires;
 
 /** A store that is down, slow, shared or wrong costs time, and never an answer or the cluster. */
 class TroubledStoreTest extends ArchivedShop {
@@ -43,7 +49,7 @@ class TroubledStoreTest extends ArchivedShop {
         assertThat(once("DELETE", "/v1/keys/leaked").status()).isEqualTo(504);
         assertThat(once("POST", "/v1/intake/payouts/pause").isRetriable()).isTrue();
         assertThat(once("DELETE", "/v1/keys/leaked").isRetriable()).isTrue();
-        assertThat(List.of("/v1/intake", "/v1/gateways"))
+        assertThat(List.of("/v1/keys", "/v1/intake", "/v1/webhooks", "/v1/gateways"))
                 .allMatch(path -> once("GET", path).status() == 503);
         assertThat(once("GET", "/v1/overview").body().required("paused")).isEmpty();
         mend.run();
@@ -58,7 +64,7 @@ class TroubledStoreTest extends ArchivedShop {
                         "/v1/checkouts/c0",
                         "/v1/checkouts/none",
                         "/v1/accounts/seller:a:payable?currency=USD",
-                        "/v1/intake"))
+                        "/v1/keys"))
                 .allMatch(path -> once("GET", path).status() == 503);
     }
 
@@ -232,5 +238,62 @@ class TroubledStoreTest extends ArchivedShop {
         time.passMs(40_000);
         assertThat(stored).hasSize(12);
         assertThat(store.largeBytesSent()).isLessThan(18L * base.length);
+    }
+
+    /** The cut is taken while a sale waits in the outbox, so the restore posts it. */
+    @Test
+    void theRestoringMachinesClockDatesNothing() {
+        trail("trailing");
+        world.wires()
+                .censorWith((_, _, packet) -> Censor.without(
+                        packet, message -> message.type() == Message.Type.WRITE && message.target() > 1));
+        shop.order("owed", "", "a", "b", "c", "d", "e");
+        time.passMs(3000);
+        world.machines().forEach(Machine::destroy);
+        world.wires().censorWith((_, _, packet) -> packet);
+        operator.setWallErrorMs(Duration.ofDays(1).toMillis());
+        operator.start(operator.takeOver(() -> {}), 3);
+        assertThat(world.client().get("/v1/journal").findValuesAsString("posted_at"))
+                .hasSize(6)
+                .allMatch(at -> Instant.parse(at).toEpochMilli() < Timeline.EPOCH_MS + time.nowMs());
+    }
+
+    /** The store hears nothing of the new epoch. The member hears of nothing but its checkout shard, which it comes to lead again. */
+    @Test
+    void aMemberThatMissedTheSwitchLeavesTheLastEpochWhole() {
+        time.passMs(10_000);
+        String next = new Names(operator.liveClusterId()).epoch(2).root();
+        store.refuseWrites(name -> name.startsWith(next));
+        Machine stale = leaderOfCheckouts();
+        world.wires().censorWith((_, to, packet) -> Censor.without(packet, _ -> to == stale));
+        time.passMs(10_000);
+        trail("open");
+        sell(3);
+        Wires.Censor onlyItsShard = (_, to, packet) -> Censor.without(
+                packet, message -> to == stale && (message.type() != Message.Type.PEER || message.target() != 1));
+        world.wires().censorWith(onlyItsShard);
+        time.passMs(15_000);
+        Machine leader = leaderOfCheckouts();
+        world.wires()
+                .censorWith((from, to, packet) -> Censor.without(
+                        onlyItsShard.cut(from, to, packet), _ -> from == leader && to != stale && to != leader));
+        world.client().call(leader, "PUT", "/v1/checkouts/last", """
+    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""", _ -> {});
+        time.passMs(100);
+        if (leader != stale) {
+            leader.kill();
+        }
+        assertThat(time.passUntil(() -> stale.leads(1), 60_000)).as("%s", world).isTrue();
+        time.passMs(3000);
+        world.machines().forEach(Machine::destroy);
+        operator.start(operator.takeOver(() -> {}), 3);
+        assertThat(shop.payable("a")).isEqualTo(1000);
+    }
+
+    private Machine leaderOfCheckouts() {
+        return world.machines().stream()
+                .filter(machine -> machine.leads(1))
+                .findFirst()
+                .orElseThrow();
     }
 }
