@@ -143,6 +143,7 @@ public final class Node {
         archive = new ArchiveControl(config, host, reactors.getFirst(), archiver, scatterGather);
         shared = new Replicas.Shared(
                 self.name(),
+                self.address(),
                 config.lossConsent(),
                 storage,
                 all,

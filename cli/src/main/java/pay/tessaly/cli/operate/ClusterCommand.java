@@ -29,7 +29,7 @@ public final class ClusterCommand extends RemoteCommand {
             name = "status",
             description =
                     "List the nodes, and the shards that are unwell or moving. Exits 1 if a shard lacks a leader or a replica,"
-                            + " or a node can't use the archive.")
+                            + " two processes hold one name, or a node can't use the archive.")
     int status() throws InterruptedException {
         ClusterReport report = report();
         ArchiveReport archive = new ArchiveReport(remote().find(ArchiveReport.PATH));
@@ -39,7 +39,7 @@ public final class ClusterCommand extends RemoteCommand {
         } else {
             report.print(System.out, archive.summary());
         }
-        return report.isHealthy() && !archive.hasProblems() ? 0 : 1;
+        return report.isHealthy() && !report.hasNamesakes() && !archive.hasProblems() ? 0 : 1;
     }
 
     @Command(

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import pay.tessaly.cli.local.Survival;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.Table;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.SilentZones;
 import tools.jackson.databind.JsonNode;
@@ -54,6 +55,11 @@ public record ClusterReport(JsonNode json) {
     /** Whether every shard has a leader and only current replicas. */
     public boolean isHealthy() {
         return shards().allMatch(ClusterReport::isWhole);
+    }
+
+    boolean hasNamesakes() {
+        return nodes().flatMap(node -> node.path("failing_checks").valueStream())
+                .anyMatch(check -> check.path("check").asString().equals(HealthReport.NAME_CHECK));
     }
 
     /** Whether it is healthy, no shard is splitting, and no replica or leader is on its way to another node. */

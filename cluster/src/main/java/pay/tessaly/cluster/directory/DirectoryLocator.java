@@ -9,6 +9,8 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.Dismissal;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -20,12 +22,18 @@ import pay.tessaly.cluster.placement.Shard;
  * replicas where they are, and correct their own copy of the placement. The correction is never saved or passed on.
  *
  * <p>The rule is the directory's own: a name goes to a new address only once the one before has been silent for a while.
+ * An address only says where to send. Whose vote counts is for each shard to decide: see {@code Claim}.
  */
 final class DirectoryLocator {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryLocator.class);
 
     /** A replica's node speaks from an address that isn't the listed one. */
-    private record Claim(String address, long firstMs, long lastMs, boolean granted) {}
+    private record Claim(String address, long firstMs, long lastMs, boolean granted, boolean hasLapsed) {
+        /** The listed address answers after all, so the next tick drops this. */
+        Claim lapsed() {
+            return new Claim(address, firstMs, lastMs, granted, true);
+        }
+    }
 
     private final Loop loop;
     private final Member self;
@@ -33,7 +41,10 @@ final class DirectoryLocator {
     private final BiConsumer<String, Gossip> send;
     private final Map<String, Claim> claims = new TreeMap<>();
     private final Set<String> rumoured = new TreeSet<>();
+    private final Map<String, Sighting> sightings = new TreeMap<>();
     private long nextSearchMs;
+    private long holderFirstHeardMs;
+    private long holderLastHeardMs = Long.MIN_VALUE / 2;
 
     DirectoryLocator(Loop loop, Member self, List<String> seeds, BiConsumer<String, Gossip> send) {
         this.loop = loop;
@@ -56,13 +67,14 @@ final class DirectoryLocator {
         note(listed, self.name(), self.address());
         claims.entrySet()
                 .removeIf(each -> nowMs - each.getValue().lastMs > silentMs
+                        || each.getValue().hasLapsed
                         || !isMisplaced(listed, each.getKey(), each.getValue().address));
         claims.replaceAll((name, claim) -> {
             if (claim.granted || directoryAnswers || nowMs - claim.firstMs <= silentMs) {
                 return claim;
             }
             LOG.warn("the node {} is silent at its listed address, and is sought at {}", name, claim.address);
-            return new Claim(claim.address, claim.firstMs, claim.lastMs, true);
+            return new Claim(claim.address, claim.firstMs, claim.lastMs, true, false);
         });
         search(listed);
         return !granted().equals(before);
@@ -81,6 +93,15 @@ final class DirectoryLocator {
     }
 
     void receive(Placement listed, String from, Gossip.Whereabouts news) {
+        Member member = listed.member(news.node());
+        if (member != null && listed.featureLevel().atLeast(FeatureLevel.V0_6)) {
+            if (member.address().equals(from)) {
+                yieldIfReplaced(listed, news.node());
+                claims.computeIfPresent(news.node(), (_, claim) -> claim.lapsed());
+            } else {
+                sightings.put(news.node(), new Sighting(news.node(), from));
+            }
+        }
         note(listed, news.node(), from);
         rumoured.addAll(news.others());
         if (news.wantsAnswer()) {
@@ -88,12 +109,33 @@ final class DirectoryLocator {
         }
     }
 
+    /** A replica of the directory that was shut out sees no leader, and so sends no heartbeat that could be refused. */
+    private void yieldIfReplaced(Placement listed, String heardAtListedAddress) {
+        if (!heardAtListedAddress.equals(self.name())) {
+            return;
+        }
+        long silentMs = Roster.silentMs(listed);
+        holderFirstHeardMs = loop.nowMs() - holderLastHeardMs > silentMs ? loop.nowMs() : holderFirstHeardMs;
+        holderLastHeardMs = loop.nowMs();
+        // By then the directory would have given the name to this node, if the holder were silent to it.
+        if (holderLastHeardMs - holderFirstHeardMs > 3 * silentMs) {
+            throw Dismissal.ofNamesake(self.name());
+        }
+    }
+
+    /** Those since the last call. The directory may not hear such a process itself. */
+    List<Sighting> takeSightings() {
+        List<Sighting> made = List.copyOf(sightings.values());
+        sightings.clear();
+        return made;
+    }
+
     private void note(Placement listed, String node, String address) {
         Claim claim = claims.get(node);
         if (claim != null && claim.address.equals(address)) {
-            claims.put(node, new Claim(address, claim.firstMs, loop.nowMs(), claim.granted));
+            claims.put(node, new Claim(address, claim.firstMs, loop.nowMs(), claim.granted, claim.hasLapsed));
         } else if (claim == null && isMisplaced(listed, node, address)) {
-            claims.put(node, new Claim(address, loop.nowMs(), loop.nowMs(), false));
+            claims.put(node, new Claim(address, loop.nowMs(), loop.nowMs(), false, false));
         } else if (claim != null && !claim.granted) {
             claims.remove(node);
         }

@@ -16,6 +16,7 @@ public sealed interface DirectoryQuery extends Encodable {
      *
      * @param leadersDigest of the last list of leaders that the node was sent, or 0
      * @param mayJoin false once the node has been a member in this run of its process
+     * @param sightings those that the node has just made. Since V0_6
      */
     record Heartbeat(
             Member member,
@@ -24,7 +25,8 @@ public sealed interface DirectoryQuery extends Encodable {
             List<ReplicaStatus> replicas,
             Build build,
             HealthReport health,
-            boolean mayJoin)
+            boolean mayJoin,
+            List<Sighting> sightings)
             implements DirectoryQuery {}
 
     /** Answered with a {@link ClusterStatus}. */
@@ -40,11 +42,15 @@ public sealed interface DirectoryQuery extends Encodable {
                     List<ReplicaStatus> replicas,
                     Build build,
                     HealthReport health,
-                    boolean mayJoin) -> {
+                    boolean mayJoin,
+                    List<Sighting> sightings) -> {
                 member.write(out.number(0));
                 build.write(out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write));
                 health.write(out);
                 out.flag(mayJoin);
+                if (!sightings.isEmpty()) {
+                    out.list(sightings, Sighting::write);
+                }
             }
             case Status() -> out.number(1);
         }
@@ -61,7 +67,8 @@ public sealed interface DirectoryQuery extends Encodable {
                         in.list(ReplicaStatus::read),
                         Build.read(in),
                         HealthReport.read(in),
-                        in.flag());
+                        in.flag(),
+                        in.remaining() > 0 ? in.list(Sighting::read) : List.of());
             case 1 -> new Status();
             default -> throw MalformedException.unknown("directory query", tag);
         };

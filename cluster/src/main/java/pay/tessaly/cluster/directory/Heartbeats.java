@@ -2,8 +2,10 @@ package pay.tessaly.cluster.directory;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.Dismissal;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -22,13 +24,21 @@ final class Heartbeats {
     private final FeatureLevel newestLevel;
     private final BooleanSupplier leaving;
     private final LeaseRenewal renewal;
+    private final Supplier<List<Sighting>> sightings;
     private final Tenure tenure;
     private long leadersDigest;
     private List<Integer> leaders = List.of();
     private boolean waiting;
     private boolean answered;
 
-    Heartbeats(Reactor reactor, Member self, FeatureLevel newestLevel, BooleanSupplier leaving, LeaseRenewal renewal) {
+    Heartbeats(
+            Reactor reactor,
+            Member self,
+            FeatureLevel newestLevel,
+            BooleanSupplier leaving,
+            LeaseRenewal renewal,
+            Supplier<List<Sighting>> sightings) {
+        this.sightings = sightings;
         this.reactor = reactor;
         this.self = self;
         this.newestLevel = newestLevel;
@@ -60,7 +70,8 @@ final class Heartbeats {
                             newestLevel,
                             reactor.view().placement().level().required().orLater(newestLevel.floor())),
                     reactor.view().health().report(),
-                    mayJoin);
+                    mayJoin,
+                    sightings.get());
             long askedMs = reactor.loop().nowMs();
             reactor.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> onAnswer(answer, askedMs));
         }
@@ -87,7 +98,7 @@ final class Heartbeats {
                 case HeartbeatAnswer.Leading(long digest, List<Integer> replicaIds) -> learn(digest, replicaIds);
                 // One heartbeat is out at a time, so this node still has the list whose digest it sent.
                 case HeartbeatAnswer.NewLeaders news -> learn(news.digest(), news.applyTo(leaders));
-                case HeartbeatAnswer.NameTaken() -> throw new NameTakenException(self.name());
+                case HeartbeatAnswer.NameTaken() -> throw Dismissal.ofNamesake(self.name());
             }
             long version = body.remaining() == 0 ? 0 : body.number();
             tenure.onDirectory(version);

@@ -98,8 +98,8 @@ public final class Membership {
         diskNews = new DiskNews(reactor, self.name(), this::send);
         renewal = new LeaseRenewal(reactor.loop(), reactor.view().settings());
         reach = new SettingsReach(reactor, self, this::ping);
-        heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal);
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
+        heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal, locator::takeSightings);
         peers = new GossipPeers(List.of(self.address()), 0);
         Decoder file = Format.NODE.read(disk, FILE);
         if (file != null) {
@@ -235,6 +235,10 @@ public final class Membership {
             case Gossip.Whereabouts news -> {
                 if (saved != null) {
                     locator.receive(saved, from, news);
+                    if (news.node().equals(self.name())) {
+                        // Namesakes must agree on which of them is listed.
+                        ping(from);
+                    }
                 }
             }
             case Gossip.ShortOfDisk news -> diskNews.hear(news);

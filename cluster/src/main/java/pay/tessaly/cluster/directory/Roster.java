@@ -1,7 +1,10 @@
 package pay.tessaly.cluster.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +35,7 @@ final class Roster implements Health {
     private final Loop loop;
     private final Supplier<Placement> placement;
     private final Map<String, Heard> heard = new HashMap<>();
-    private final Map<String, Claim> claimsByAddress = new HashMap<>();
+    private final Map<Sighting, Claim> claims = new LinkedHashMap<>();
     private final ZoneOutages zoneOutages = new ZoneOutages();
     private Set<String> awaitedZones = Set.of();
     private List<Presence> presences = List.of();
@@ -55,7 +58,7 @@ final class Roster implements Health {
         }
         nowMs = loop.nowMs();
         heard.values().removeIf(last -> nowMs - last.atMs > DEAD_MS);
-        claimsByAddress.values().removeIf(claim -> nowMs - claim.lastMs > silentMs());
+        claims.values().removeIf(claim -> nowMs - claim.lastMs > silentMs());
         if (isComplete()) {
             Set<String> before = awaitedZones;
             awaitedZones =
@@ -96,6 +99,7 @@ final class Roster implements Health {
         Heard last = heard.get(node.name());
         Member holder = last == null ? placement.get().member(node.name()) : last.heartbeat.member();
         long atMs = loop.nowMs();
+        heartbeat.sightings().forEach(this::noteClaim);
         if (holder == null
                 || holder.address().equals(node.address())
                 || (isComplete() && !of(node.name()).isAlive())) {
@@ -103,10 +107,30 @@ final class Roster implements Health {
             heard.put(node.name(), new Heard(heartbeat, atMs));
             return true;
         }
-        Claim claim =
-                claimsByAddress.merge(node.address(), new Claim(atMs, atMs), (old, _) -> new Claim(old.firstMs, atMs));
-        // A heartbeat from just before a restart can arrive late, so the holder must be heard well after the claim.
-        return last == null || last.atMs - claim.firstMs < silentMs();
+        Sighting claimant = new Sighting(node.name(), node.address());
+        noteClaim(claimant);
+        return !isNamesake(claimant);
+    }
+
+    private void noteClaim(Sighting claimant) {
+        claims.merge(claimant, new Claim(loop.nowMs(), loop.nowMs()), (old, now) -> new Claim(old.firstMs, now.lastMs));
+    }
+
+    /** A heartbeat from just before a restart can arrive late, so each must be heard well after the claim began. */
+    private boolean isNamesake(Sighting claimant) {
+        Heard holder = heard.get(claimant.name());
+        Claim claim = requireNonNull(claims.get(claimant));
+        return holder != null
+                && !holder.heartbeat.member().address().equals(claimant.address())
+                && Math.min(holder.atMs, claim.lastMs) - claim.firstMs >= silentMs();
+    }
+
+    /** Where other live processes use this live node's name. */
+    List<String> namesakesOf(String node) {
+        return claims.keySet().stream()
+                .filter(claimant -> claimant.name().equals(node) && isNamesake(claimant))
+                .map(Sighting::address)
+                .toList();
     }
 
     @Override

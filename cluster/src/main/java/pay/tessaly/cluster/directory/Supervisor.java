@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -128,9 +129,21 @@ final class Supervisor implements LeaderRole {
         Map<String, HealthReport> health = new LinkedHashMap<>();
         roster.alive().forEach(last -> {
             alive.put(last.member().name(), last.replicas());
-            health.put(last.member().name(), last.health());
+            health.put(last.member().name(), healthOf(last));
         });
         return new ClusterStatus(directory.placement(), alive, health);
+    }
+
+    /** No node can make the check of its own name. */
+    private HealthReport healthOf(DirectoryQuery.Heartbeat last) {
+        List<HealthReport.Failure> failures = new ArrayList<>(last.health().failures());
+        for (String address : roster.namesakesOf(last.member().name())) {
+            failures.add(new HealthReport.Failure(
+                    HealthReport.NAME_CHECK,
+                    "two processes hold this name, at %s and %s; stop the second"
+                            .formatted(last.member().address(), address)));
+        }
+        return new HealthReport(last.health().impaired(), failures);
     }
 
     @Override

@@ -11,6 +11,9 @@ import pay.tessaly.base.Encoder;
  * @param impaired it fails a check that most nodes pass, or lately did, and so shouldn't lead
  */
 public record HealthReport(boolean impaired, List<Failure> failures) implements Encodable {
+    /** Fails while two processes hold a node's name. */
+    public static final String NAME_CHECK = "name";
+
     public static final HealthReport HEALTHY = new HealthReport(false, List.of());
 
     /** @param detail what is wrong, for an operator */

@@ -6,18 +6,20 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
-/** All that a replica had promised when it gave up its assignment for good: its term, the epochs it knew, and its log's end. */
+/** All that a replica had promised when it gave up its assignment for good: its term, the epochs and claims it knew, and its log's end. */
 record HandoffState(
         int replicaId,
         int epoch,
         int term,
         List<Integer> epochs,
+        List<Long> claims,
         LogPosition applied,
         List<LogItem> unapplied,
         QuorumMark mark)
@@ -25,19 +27,27 @@ record HandoffState(
     /** It has to fit in a packet. A replica that is further behind leaves none. */
     private static final int MAX_BYTES = 4 << 20;
 
-    static @Nullable HandoffState of(int replicaId, int epoch, int replicas, ShardLog log) {
+    /** @param claim the replica's own, even if it has heard of a later one */
+    static @Nullable HandoffState of(int replicaId, int epoch, long claim, int replicas, ShardLog log) {
+        List<Long> claims = IntStream.range(0, replicas)
+                .mapToObj(each -> each == replicaId ? claim : log.claim(each))
+                .toList();
         List<LogItem> unapplied = log.unapplied();
         List<Integer> epochs = IntStream.range(0, replicas).mapToObj(log::epoch).toList();
         return unapplied.stream().mapToLong(item -> item.batch().length).sum() > MAX_BYTES
                 ? null
-                : new HandoffState(replicaId, epoch, log.term(), epochs, log.applied(), unapplied, log.mark());
+                : new HandoffState(replicaId, epoch, log.term(), epochs, claims, log.applied(), unapplied, log.mark());
     }
 
     /** What an old host's disk has of the assignment that it gave up, even after a restart. Null if it knows that it lacks some. */
     static @Nullable HandoffState kept(int replicaId, int epoch, int replicas, ShardLog log) {
         return log.isWholeFor(Shard.assignmentNumber(replicaId, epoch, replicas))
-                ? of(replicaId, epoch, replicas, log)
+                ? of(replicaId, epoch, log.claim(replicaId), replicas, log)
                 : null;
+    }
+
+    long claim() {
+        return claims.isEmpty() ? Claim.UNNUMBERED : claims.get(replicaId);
     }
 
     /** Returns false, and changes nothing, unless the log has applied at least as much as this one, and ends there. */
@@ -70,22 +80,30 @@ record HandoffState(
         for (int each = 0; each < epochs.size(); each++) {
             log.raiseEpoch(each, epochs.get(each));
         }
+        for (int each = 0; each < claims.size(); each++) {
+            log.raiseClaim(each, claims.get(each));
+        }
         return true;
     }
 
     @Override
     public void write(Encoder out) {
+        if (claims.stream().anyMatch(claim -> claim != Claim.UNNUMBERED)) {
+            FeatureLevel.V0_6.writeMark(out).list(claims, (each, to) -> to.number(each));
+        }
         out.number(replicaId).number(epoch).number(term).list(epochs, (each, to) -> to.number(each));
         applied.write(out);
         mark.write(out.list(unapplied, LogItem::write));
     }
 
     static HandoffState read(Decoder in) {
+        List<Long> claims = FeatureLevel.readMark(in).atLeast(FeatureLevel.V0_6) ? in.list(Decoder::number) : List.of();
         return new HandoffState(
                 in.count(),
                 in.count(),
                 in.count(),
                 in.list(Decoder::count),
+                claims,
                 LogPosition.read(in),
                 in.list(LogItem::read),
                 QuorumMark.read(in));

@@ -1,9 +1,12 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
@@ -11,8 +14,8 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
- * One replica's messages to and from its peers. Each carries the epochs that its sender knows, so a replica that was
- * replaced finds out, and is ignored, even if the directory is down.
+ * One replica's messages to and from its peers. Each carries the epochs and {@link Claim}s that its sender knows, so a
+ * replica that was replaced finds out, and is ignored, even if the directory is down.
  */
 final class PeerLink {
     enum Kind {
@@ -39,18 +42,31 @@ final class PeerLink {
         IMPAIRED;
 
         static final List<Kind> ALL = List.of(values());
+
+        /** All others pass only between the holders of two slots. */
+        static final Set<Kind> BEFORE_A_CLAIM = Set.of(PROBE, PROBE_VIA, FORWARD, REPORT);
     }
+
+    /**
+     * Whom a message is from.
+     *
+     * @param holds whether it holds its slot, by all that is known here
+     * @param counts whether, besides, this replica holds its own and the sender knew that
+     */
+    record Sender(int replicaId, boolean holds, boolean counts) {}
 
     private final Reactor reactor;
     private final ShardLog log;
+    private final Claim claim;
     private final int shardId;
     private final int replicas;
     private final int replicaId;
     private final int epoch;
     private final IntConsumer onMoved;
 
-    /** @param onMoved told of each replica that turns out to have a new host */
-    PeerLink(Reactor reactor, ShardLog log, Shard shard, int replicaId, IntConsumer onMoved) {
+    /** @param onMoved told of each replica that turns out to have a new host or holder */
+    PeerLink(Reactor reactor, ShardLog log, Shard shard, int replicaId, Claim claim, IntConsumer onMoved) {
+        this.claim = claim;
         this.reactor = reactor;
         this.log = log;
         shardId = shard.id();
@@ -67,6 +83,13 @@ final class PeerLink {
     void learnEpoch(int ofReplicaId, int heard) {
         if (heard > log.epoch(ofReplicaId)) {
             log.raiseEpoch(ofReplicaId, heard);
+            onMoved.accept(ofReplicaId);
+        }
+    }
+
+    private void learnClaim(int ofReplicaId, long heard) {
+        if (heard > log.claim(ofReplicaId)) {
+            log.raiseClaim(ofReplicaId, heard);
             onMoved.accept(ofReplicaId);
         }
     }
@@ -94,6 +117,12 @@ final class PeerLink {
 
     private Encodable envelope(int to, Kind kind, Encodable body) {
         return out -> {
+            if (log.knowsClaims() || !claim.isMade()) {
+                FeatureLevel.V0_6.writeMark(out).flag(claim.holds());
+                for (int each = 0; each < replicas; each++) {
+                    out.number(log.claim(each));
+                }
+            }
             out.number(replicaId).number(to);
             for (int each = 0; each < replicas; each++) {
                 out.number(log.epoch(each));
@@ -117,8 +146,15 @@ final class PeerLink {
         }
     }
 
-    /** Reads a message up to its kind. Returns its sender's replica, or {@link Shard#NO_REPLICA_ID} if it must be dropped. */
-    int open(Decoder message) {
+    /** Reads a message up to its kind. Returns null if it must be dropped. */
+    @Nullable
+    Sender open(Decoder message) {
+        boolean hasClaims = FeatureLevel.readMark(message).atLeast(FeatureLevel.V0_6);
+        boolean held = !hasClaims || message.flag();
+        long[] claims = new long[replicas];
+        for (int each = 0; hasClaims && each < replicas; each++) {
+            claims[each] = message.number();
+        }
         int from = readReplicaId(message);
         int to = message.count();
         int[] epochs = new int[replicas];
@@ -127,10 +163,13 @@ final class PeerLink {
         }
         for (int each = 0; each < replicas; each++) {
             learnEpoch(each, epochs[each]);
+            learnClaim(each, claims[each]);
         }
         // A message for this replica's last host is dropped too: it may answer something that this replica never said.
-        return to != replicaId || isReplaced() || epochs[replicaId] < epoch || epochs[from] < log.epoch(from)
-                ? Shard.NO_REPLICA_ID
-                : from;
+        if (to != replicaId || isReplaced() || epochs[replicaId] < epoch || epochs[from] < log.epoch(from)) {
+            return null;
+        }
+        boolean holds = held && claims[from] == log.claim(from);
+        return new Sender(from, holds, holds && claim.holds() && claims[replicaId] == claim.number());
     }
 }

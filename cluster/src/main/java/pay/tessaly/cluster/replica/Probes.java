@@ -1,6 +1,8 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.PeerLink.Kind;
@@ -25,22 +27,28 @@ final class Probes {
         Arrays.fill(detourAtMs, loop.nowMs() + UNANSWERED_MS);
     }
 
-    void ask(long nonce) {
-        peers.broadcast(Kind.PROBE, out -> out.number(nonce));
+    /** @param unclaimedAt this node's address while the replica has yet to make its {@link Claim}, and otherwise null */
+    void ask(long nonce, @Nullable String unclaimedAt) {
+        Encodable probe = out -> {
+            out.number(nonce);
+            if (unclaimedAt != null) {
+                out.text(unclaimedAt);
+            }
+        };
+        peers.broadcast(Kind.PROBE, probe);
         for (int silent = 0; silent < detourAtMs.length; silent++) {
             if (silent != replicaId && loop.nowMs() >= detourAtMs[silent]) {
                 postponeDetour(silent);
-                askAround(silent, nonce);
+                askAround(silent, probe);
             }
         }
     }
 
-    private void askAround(int silent, long nonce) {
+    private void askAround(int silent, Encodable probe) {
         for (int each = 0; each < detourAtMs.length; each++) {
             int via = each;
             if (via != replicaId && via != silent) {
-                peers.sendVia(
-                        via, silent, Kind.PROBE_VIA, out -> out.number(via).number(nonce));
+                peers.sendVia(via, silent, Kind.PROBE_VIA, out -> probe.write(out.number(via)));
             }
         }
     }

@@ -41,6 +41,7 @@ final class Replica {
     private final Disposal disposal;
     private final CopyBackoff backoff;
     private final Heir heir;
+    private final Rivalry rivalry;
     private final Evictor evictor;
 
     /** Null while it is being loaded. */
@@ -67,6 +68,7 @@ final class Replica {
         disposal = new Disposal(reactor, shared.node(), store.log());
         backoff = new CopyBackoff(reactor, id);
         evictor = new Evictor(reactor, id, store);
+        rivalry = new Rivalry(reactor.loop(), shared.node(), id);
         nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
         heir = new Heir(reactor, store, this::onLastHostAnswered);
@@ -169,6 +171,11 @@ final class Replica {
     }
 
     void tick() {
+        if (voter != null && voter.isUnseated()) {
+            rivalry.onUnseated();
+            voter.retire();
+            voter = null;
+        }
         if (voter != null) {
             voter.tick();
         }

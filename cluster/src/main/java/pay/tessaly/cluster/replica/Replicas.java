@@ -33,6 +33,7 @@ public final class Replicas {
      */
     public record Shared(
             String node,
+            String address,
             LossConsent lossConsent,
             Storage storage,
             StateMachine.Factory stateMachines,

@@ -26,6 +26,7 @@ import pay.tessaly.cluster.store.ShardLog;
  * <p>Anything that it once acknowledged, and that was committed, is in a peer's log, as long as only a minority have lost data.
  * So it asks <em>all</em> its peers where their logs end, and takes the furthest as its floor. Until its own log gets there it
  * supports only candidates that have. It also takes the highest of their terms as one in which it has voted, so it never votes twice.
+ * Its earlier run may even be alive elsewhere, so it makes a {@link Claim} first.
  *
  * <p>Three peers of four would not do, though every majority has one of them. The fourth may hold this replica's old vote or
  * acknowledgement, and complete a majority with it after the three have answered.
@@ -40,18 +41,31 @@ import pay.tessaly.cluster.store.ShardLog;
 final class RestartRule {
     /**
      * @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk
-     * @param vouches whether it has reached its floor since it started. Only told in a cluster with an archive, and so since V0_5
+     * @param vouches whether it has reached its floor since it started. Below V0_6, only told in a cluster with an archive
+     * @param isUnsaved whether the asker's {@link Claim} has yet to reach its disk
      */
-    record Report(long nonce, int term, LogPosition last, boolean damaged, boolean vouches, QuorumMark mark)
+    record Report(
+            long nonce,
+            int term,
+            LogPosition last,
+            boolean damaged,
+            boolean vouches,
+            boolean isUnsaved,
+            QuorumMark mark)
             implements Encodable {
         private static final int VOUCHES = 1;
+        private static final int UNSAVED = 2;
 
         Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) {
-            this(nonce, term, last, damaged, false, mark);
+            this(nonce, term, last, damaged, false, false, mark);
         }
 
         Report vouching() {
-            return new Report(nonce, term, last, damaged, true, mark);
+            return new Report(nonce, term, last, damaged, true, isUnsaved, mark);
+        }
+
+        Report unsaved() {
+            return new Report(nonce, term, last, damaged, vouches, true, mark);
         }
 
         @Override
@@ -59,17 +73,17 @@ final class RestartRule {
             last.write(out.number(nonce).number(term));
             mark.write(TaggedFields.writeIfAny(out.flag(damaged))
                     .flag(VOUCHES, vouches)
+                    .flag(UNSAVED, isUnsaved)
                     .end());
         }
 
         static Report read(Decoder in) {
-            return new Report(
-                    in.number(),
-                    in.count(),
-                    LogPosition.read(in),
-                    in.flag(),
-                    TaggedFields.readIfAny(in, VOUCHES).flag(VOUCHES),
-                    QuorumMark.read(in));
+            long nonce = in.number();
+            int term = in.count();
+            LogPosition last = LogPosition.read(in);
+            boolean damaged = in.flag();
+            var more = TaggedFields.readIfAny(in, UNSAVED);
+            return new Report(nonce, term, last, damaged, more.flag(VOUCHES), more.flag(UNSAVED), QuorumMark.read(in));
         }
     }
 
@@ -205,6 +219,9 @@ final class RestartRule {
         if (!hasEnoughReports() || mustWaitForOthersToBeIn()) {
             return;
         }
+        if (!isClaimSaved()) {
+            return;
+        }
         LogPosition archived =
                 reports.values().stream().anyMatch(Report::vouches) ? LogPosition.EMPTY : archiveEnd.get();
         if (archived == null) {
@@ -247,6 +264,16 @@ final class RestartRule {
     private boolean hasEnoughReports() {
         return peers().allMatch(peer ->
                 reports.containsKey(peer) || (isOut(peer) && !waitsForAbsent) || abandoned.contains(peer));
+    }
+
+    /**
+     * A peer whose disk is full or hung shuts the last holder out only in its memory. It acknowledges nothing until it has saved that, so
+     * a replica that has its past needs only a majority to have saved it.
+     */
+    private boolean isClaimSaved() {
+        long saved =
+                reports.values().stream().filter(report -> !report.isUnsaved).count();
+        return saved == reports.size() || (saved >= Shard.minorityOf(replicas) && !waitsForAbsent && !isUnfilled());
     }
 
     private boolean lacksUnexcusedReport() {
@@ -334,7 +361,11 @@ final class RestartRule {
                                 && absence.inherited().isBefore(log.applied()));
     }
 
-    /** The replica has moved, so its old host's word no longer counts. */
+    boolean hasAbandoned(int peer) {
+        return abandoned.contains(peer);
+    }
+
+    /** The replica has a new host or holder, so the old one's word no longer counts. */
     void forget(int replicaId) {
         reports.remove(replicaId);
     }

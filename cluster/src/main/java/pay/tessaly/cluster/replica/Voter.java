@@ -46,6 +46,7 @@ final class Voter implements Consensus.Owner {
     private final int epoch;
     private final RestartRule rule;
     private final LeadershipTransfer handOver;
+    private final Claim claim;
     private final PeerLink peers;
     private final Probes probes;
     private final RollCall roll;
@@ -83,7 +84,8 @@ final class Voter implements Consensus.Owner {
         // The directory saves the pause, so it can only ask for one.
         rule.pauseFirst(
                 () -> shared.lossConsent().requirePause(reactor.loop().nowMs()) || shardId == Shard.DIRECTORY_ID);
-        peers = new PeerLink(reactor, log, shard, replicaId, this::onMoved);
+        claim = new Claim(reactor, log, replicaId);
+        peers = new PeerLink(reactor, log, shard, replicaId, claim, this::onMoved);
         probes = new Probes(reactor.loop(), peers, replicaId, shard.replicas());
         roll = new RollCall(reactor.loop(), peers, replicaId, shard.replicas());
         abandonment = new Abandonment(reactor.loop(), log, shared.lossConsent().forcedStart(), replicaId);
@@ -101,7 +103,10 @@ final class Voter implements Consensus.Owner {
             return;
         }
         pause();
-        if (worth == Heir.Worth.ALL_PROMISES && !rule.mayStart() && handoffState.bequeathTo(log)) {
+        if (worth == Heir.Worth.ALL_PROMISES
+                && !rule.mayStart()
+                && handoffState.bequeathTo(log)
+                && claim.succeed(handoffState.claim())) {
             rule.waive();
         } else if (handoffState.mergeInto(log) && worth != Heir.Worth.ENTRIES) {
             rule.onInherited();
@@ -125,7 +130,14 @@ final class Voter implements Consensus.Owner {
     HandoffState retire() {
         isRetired = true;
         pause();
-        return rule.hasReachedFloor() ? HandoffState.of(replicaId, epoch, shard().replicas(), log) : null;
+        return rule.hasReachedFloor()
+                ? HandoffState.of(replicaId, epoch, claim.number(), shard().replicas(), log)
+                : null;
+    }
+
+    /** Whether another run has claimed its slot. It then takes no part any more. */
+    boolean isUnseated() {
+        return claim.isLost() && !peers.isReplaced();
     }
 
     boolean holds(Shard shard, int replicaIdNow) {
@@ -153,7 +165,7 @@ final class Voter implements Consensus.Owner {
     }
 
     private void startIfAllowed() {
-        if (consensus == null && stateMachine != null && rule.mayStart() && !peers.isReplaced()) {
+        if (consensus == null && stateMachine != null && rule.mayStart() && !peers.isReplaced() && claim.holds()) {
             consensus = new Consensus(replicaId, shard().replicas(), reactor.loop(), log, this);
             consensus.start();
         }
@@ -161,7 +173,7 @@ final class Voter implements Consensus.Owner {
 
     private void onMoved(int movedReplicaId) {
         rule.forget(movedReplicaId);
-        if (peers.isReplaced()) {
+        if (peers.isReplaced() || claim.isLost()) {
             pause();
         }
     }
@@ -169,7 +181,7 @@ final class Voter implements Consensus.Owner {
     void tick() {
         abandonment.obey(shard(), !hasLeader(), rule);
         if (!rule.hasReachedFloor()) {
-            probes.ask(rule.nonce());
+            probe();
         }
         if (hasLeader()) {
             ledMs = reactor.loop().nowMs();
@@ -195,6 +207,10 @@ final class Voter implements Consensus.Owner {
         if (reactor.view().health().isImpaired()) {
             peers.broadcast(Kind.IMPAIRED, _ -> {});
         }
+    }
+
+    private void probe() {
+        probes.ask(rule.nonce(), claim.isMade() ? null : shared.address());
     }
 
     /** The count of a dead leader's silence starts before it has a successor. */
@@ -250,24 +266,29 @@ final class Voter implements Consensus.Owner {
     }
 
     void receive(Decoder message) {
-        int from = peers.open(message);
-        if (from == Shard.NO_REPLICA_ID) {
+        PeerLink.Sender sender = peers.open(message);
+        if (sender == null || claim.isLost()) {
             return;
         }
-        switch (message.choice(Kind.ALL)) {
+        int from = sender.replicaId();
+        Kind kind = message.choice(Kind.ALL);
+        if (!sender.counts() && !Kind.BEFORE_A_CLAIM.contains(kind)) {
+            return;
+        }
+        switch (kind) {
             case RAFT -> {
                 if (consensus != null) {
                     consensus.receive(from, message);
                 }
             }
-            case PROBE -> onProbe(from, message.number());
-            case PROBE_VIA -> report(from, peers.readReplicaId(message), message.number());
+            case PROBE -> onProbe(sender, Shard.NO_REPLICA_ID, message);
+            case PROBE_VIA -> onProbe(sender, peers.readReplicaId(message), message);
             case FORWARD -> forward(from, peers.readReplicaId(message), message);
             case FLOOR -> {
                 rule.onOffer(FloorOffers.Offer.read(message));
                 startIfAllowed();
             }
-            case REPORT -> onReport(from, RestartRule.Report.read(message));
+            case REPORT -> onReport(sender, RestartRule.Report.read(message));
             case LEAVING -> handOver.onUnwilling(from, shard());
             case IMPAIRED -> handOver.onImpaired(from);
             case STOPPING -> {
@@ -300,9 +321,21 @@ final class Voter implements Consensus.Owner {
         }
     }
 
+    /** A newcomer is answered only at the address that this node has for its name. */
+    private void onProbe(PeerLink.Sender sender, int via, Decoder probe) {
+        int from = sender.replicaId();
+        long nonce = probe.number();
+        if (probe.remaining() == 0
+                || probe.text().equals(reactor.view().newest().address(shardId, from))) {
+            report(from, via, nonce);
+        }
+        if (sender.holds() && via == Shard.NO_REPLICA_ID) {
+            offerFloor(from, nonce);
+        }
+    }
+
     /** A group of three makes no offers: a commit without the asker takes all its peers, whose reports will do. */
-    private void onProbe(int from, long nonce) {
-        report(from, Shard.NO_REPLICA_ID, nonce);
+    private void offerFloor(int from, long nonce) {
         if (batcher == null || shard().replicas() == Shard.MIN_REPLICAS) {
             return;
         }
@@ -318,16 +351,33 @@ final class Voter implements Consensus.Owner {
     private void report(int asker, int via, long nonce) {
         rule.whenReportable(() -> {
             RestartRule.Report report = rule.report(nonce, isLeader());
-            probes.answer(asker, via, rule.hasReachedFloor() && archive.applies() ? report.vouching() : report);
+            report = log.isClaimDurable(asker) ? report : report.unsaved();
+            boolean vouches = rule.hasReachedFloor() && (archive.applies() || claim.isRequired());
+            probes.answer(asker, via, vouches ? report.vouching() : report);
         });
     }
 
-    private void onReport(int from, RestartRule.Report report) {
+    private void onReport(PeerLink.Sender sender, RestartRule.Report report) {
+        int from = sender.replicaId();
         probes.postponeDetour(from);
         if (rule.showsFork(report)) {
             throw new CorruptException(
                     "shard " + shardId + " went on without this replica, and without its last entries");
         }
+        if (!rule.mayStart()) {
+            claim.dropIfUnnumbered();
+        }
+        if (!claim.isMade() && report.nonce() == rule.nonce()) {
+            claim.onAnswer(from, report, shard(), rule::hasAbandoned);
+            if (claim.isMade()) {
+                probe();
+            }
+        } else if (sender.counts() && claim.holds()) {
+            applyRule(from, report);
+        }
+    }
+
+    private void applyRule(int from, RestartRule.Report report) {
         Shard.Move move = shard().move();
         rule.setMovingIn(move != null && move.replicaId() == replicaId);
         firstReportMs = Math.min(firstReportMs, reactor.loop().nowMs());

@@ -1,8 +1,10 @@
 package pay.tessaly.cluster.store;
 
+import java.util.Arrays;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 
 /**
  * A replica at one moment. With the write-ahead log from {@code walPosition} on, it is all that a restart needs.
@@ -21,6 +23,10 @@ record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image)
     }
 
     void writeAfterImage(Encoder out) {
+        if (log.knowsClaims()) {
+            FeatureLevel.V0_6.writeMark(out);
+            Arrays.stream(log.claims).forEach(out::number);
+        }
         // A group of three with every replica in keeps the form of version 0.2.
         if (!log.furtherEpochs().isEmpty() || !log.appliedMark.isAllIn()) {
             log.appliedMark.write(out.list(log.furtherEpochs(), (epoch, to) -> to.number(epoch)));
@@ -29,6 +35,9 @@ record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image)
 
     static Checkpoint read(Decoder in) {
         Checkpoint checkpoint = new Checkpoint(in.number(), in.number(), LogState.read(in), in.bytes());
+        if (FeatureLevel.readMark(in).atLeast(FeatureLevel.V0_6)) {
+            Arrays.setAll(checkpoint.log.claims, _ -> in.number());
+        }
         if (in.remaining() > 0) {
             checkpoint.log.setFurtherEpochs(in.list(Decoder::count));
             checkpoint.log.appliedMark = QuorumMark.read(in);

@@ -20,10 +20,14 @@ final class LogState implements Encodable {
     static final int TRUNCATE = 3;
     static final int FILLED = 4;
 
+    /** Since V0_6. */
+    static final int CLAIM = 5;
+
     /** No log reaches this. */
     static final LogPosition UNKNOWN_LOSS = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
 
     final int[] epochs = new int[Shard.MAX_REPLICAS];
+    final long[] claims = new long[Shard.MAX_REPLICAS];
     final ArrayDeque<LogItem> unapplied = new ArrayDeque<>();
     int term;
     int filledAssignment;
@@ -93,6 +97,7 @@ final class LogState implements Encodable {
         switch (type) {
             case TERM -> term = Math.max(term, record.count());
             case EPOCH -> epochs[record.count()] = record.count();
+            case CLAIM -> claims[record.count()] = record.number();
             case FILLED -> {
                 int assignment = record.count();
                 // A repeat says that a loss was made good.
@@ -117,6 +122,15 @@ final class LogState implements Encodable {
             }
             default -> throw MalformedException.unknown("log record", type);
         }
+    }
+
+    boolean knowsClaims() {
+        for (long claim : claims) {
+            if (claim != 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Those that the form of version 0.2 has no room for: none in a group of three, as epochs start at 1. */

@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.cluster.placement.Shard;
 
-/** One replica's Raft log, term and epochs. Changes show at once and become durable later: see {@link #whenDurable}. */
+/** One replica's Raft log, term, epochs and claims. Changes show at once and become durable later: see {@link #whenDurable}. */
 public final class ShardLog {
     /** Far more than a leader has on their way. It takes a minute of heartbeats to get there. */
     private static final int MAX_HELD_MESSAGES = 256;
@@ -26,6 +27,7 @@ public final class ShardLog {
     private final Encoder record = new Encoder();
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private final ArrayDeque<Change> unsynced = new ArrayDeque<>();
+    private final long[] claimsUpTo = new long[Shard.MAX_REPLICAS];
     private long writtenUpTo;
     private long standingUpTo;
 
@@ -63,6 +65,27 @@ public final class ShardLog {
             write(start(LogState.EPOCH).number(replicaId).number(epoch));
             standingUpTo = writtenUpTo;
         }
+    }
+
+    /** The highest claim to a slot that this replica has heard of, or 0. It names the run that holds the slot. */
+    public long claim(int replicaId) {
+        return state.claims[replicaId];
+    }
+
+    public boolean knowsClaims() {
+        return state.knowsClaims();
+    }
+
+    public void raiseClaim(int replicaId, long claim) {
+        if (claim > state.claims[replicaId]) {
+            state.claims[replicaId] = claim;
+            write(start(LogState.CLAIM).number(replicaId).number(claim));
+            claimsUpTo[replicaId] = writtenUpTo;
+        }
+    }
+
+    public boolean isClaimDurable(int replicaId) {
+        return wal.isDurable(claimsUpTo[replicaId]);
     }
 
     /** The last assignment in which this log had caught up with its peers, or 0. */

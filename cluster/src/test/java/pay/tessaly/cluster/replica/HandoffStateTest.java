@@ -38,7 +38,7 @@ class HandoffStateTest {
         old.raiseTerm(TERM);
         old.raiseEpoch(2, EPOCH);
         Encoder bytes = new Encoder();
-        requireNonNull(HandoffState.of(0, 1, 3, old)).write(bytes);
+        requireNonNull(HandoffState.of(0, 1, Claim.UNNUMBERED, 3, old)).write(bytes);
         ShardLog heir = log(disk, newHost);
 
         assertThat(HandoffState.read(new Decoder(bytes.toBytes())).bequeathTo(heir))
@@ -61,7 +61,8 @@ class HandoffStateTest {
         Disk disk = new FileDisk(folder);
         ShardLog heir = log(disk, newHost);
 
-        assertThat(requireNonNull(HandoffState.of(0, 1, 3, log(disk, oldHost))).mergeInto(heir))
+        assertThat(requireNonNull(HandoffState.of(0, 1, Claim.UNNUMBERED, 3, log(disk, oldHost)))
+                        .mergeInto(heir))
                 .as(why)
                 .isTrue();
         assertThat(unappliedTerms(heir)).isEqualTo(unapplied);

@@ -21,6 +21,8 @@ final class Damage {
     private final Map<Machine, MemoryDisk> backups = new HashMap<>();
     private final Set<Machine> damaged = new HashSet<>();
 
+    private boolean isReserved;
+
     Damage(World world) {
         this.world = world;
         time = world.time();
@@ -53,6 +55,12 @@ final class Damage {
         }
     }
 
+    /** Counts this machine as damaged for the rest of the run, since a namesake's disk may take its place at any time. */
+    boolean reserve(Machine victim) {
+        isReserved = claim(victim, "namesakes");
+        return isReserved;
+    }
+
     private boolean claim(Machine victim, String what) {
         boolean moving = world.placement()
                 .map(placement -> placement.shards().stream().anyMatch(shard -> shard.move() != null))
@@ -60,7 +68,7 @@ final class Damage {
         if (moving) {
             return false;
         }
-        if (damaged.stream().allMatch(Damage::isRepaired)) {
+        if (!isReserved && damaged.stream().allMatch(Damage::isRepaired)) {
             damaged.clear();
         }
         if (!damaged.contains(victim)

@@ -47,6 +47,10 @@ public final class Faults implements Scenario {
                 () -> strike(time.any(kinds), time.between(100, longestMs)));
     }
 
+    Damage damage() {
+        return damage;
+    }
+
     private void strike(Fault fault, long durationMs) {
         Machine victim = world.anyMachine();
         time.trace(() -> "FAULT " + fault + " at " + victim + " for " + durationMs + " ms");

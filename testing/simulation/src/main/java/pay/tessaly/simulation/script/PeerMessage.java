@@ -2,6 +2,7 @@ package pay.tessaly.simulation.script;
 
 import java.util.List;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.simulation.world.Machine;
@@ -42,6 +43,10 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
     }
 
     static PeerMessage read(Machine from, Machine to, int replicas, Decoder body, Runnable arrival) {
+        if (FeatureLevel.readMark(body).atLeast(FeatureLevel.V0_6)) {
+            body.flag();
+            skip(replicas, body);
+        }
         skip(2 + replicas, body);
         int type = body.count();
         if (type > 0) {

@@ -16,6 +16,7 @@ import pay.tessaly.simulation.consensus.SlowDisks;
 import pay.tessaly.simulation.consensus.TwoLost;
 import pay.tessaly.simulation.consensus.WarmingUp;
 import pay.tessaly.simulation.fault.LeaderBugs;
+import pay.tessaly.simulation.fault.Namesakes;
 import pay.tessaly.simulation.script.Absences;
 import pay.tessaly.simulation.script.CloseCalls;
 import pay.tessaly.simulation.script.CutMoves;
@@ -80,6 +81,12 @@ public final class ConsensusSuites {
                                 time -> oneShard(threeNodes(time)),
                                 world -> List.of(new SplitInALease(world))),
                         6),
+                new Listed(
+                        new Suite(
+                                "namesakes",
+                                time -> Shape.small(time).withFaultyMs(20_000),
+                                world -> payments(world, 300, new Namesakes(world))),
+                        30),
                 new Listed(new Suite("dead-peer", ConsensusSuites::threeNodes, ConsensusSuites::deadPeer), 20),
                 new Listed(
                         new Suite(

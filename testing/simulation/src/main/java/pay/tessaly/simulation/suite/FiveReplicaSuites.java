@@ -8,9 +8,9 @@ import java.util.stream.Stream;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.consensus.TwoLost;
-import pay.tessaly.simulation.fault.Ailments;
 import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.fault.Namesakes;
 import pay.tessaly.simulation.scale.Operator;
 import pay.tessaly.simulation.scale.RegionLoss;
 import pay.tessaly.simulation.script.FiveCloseCalls;
@@ -27,10 +27,13 @@ final class FiveReplicaSuites {
 
     static Stream<Listed> all() {
         return Stream.of(
+                new Listed(new Suite("five-faults", FiveReplicaSuites::five, Suites::withAilments), 20),
                 new Listed(
                         new Suite(
-                                "five-faults", FiveReplicaSuites::five, world -> standard(world, new Ailments(world))),
-                        20),
+                                "five-namesakes",
+                                time -> five(time).withFaultyMs(20_000),
+                                world -> payments(world, 300, new Namesakes(world))),
+                        15),
                 new Listed(
                         new Suite("five-moves", FiveReplicaSuites::five, world -> standard(world, new Operator(world))),
                         8),

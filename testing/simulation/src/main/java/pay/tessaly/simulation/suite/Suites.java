@@ -18,6 +18,7 @@ import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.DoubleLoss;
 import pay.tessaly.simulation.fault.Failover;
 import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.fault.Namesakes;
 import pay.tessaly.simulation.fault.StaleLeader;
 import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.finance.ClosedPeriods;
@@ -188,16 +189,24 @@ public final class Suites {
         return parts;
     }
 
+    static List<Scenario> withAilments(World world) {
+        Faults faults = new Faults(world);
+        return payments(
+                world, world.time().between(100, 600), faults, new Namesakes(world, faults), new Ailments(world));
+    }
+
     /** In half of the runs the gateway also takes money back. Those facts are awaited before the payments are inspected. */
     private static List<Scenario> faults(World world) {
         if (world.time().chance(0.5)) {
-            return standard(world, new Ailments(world));
+            return withAilments(world);
         }
         Discrepancies facts = Discrepancies.ofLateFactsAlone(world);
+        Faults faults = new Faults(world);
         return withChecks(
                 world,
                 new Payments(world, world.time().between(100, 600), facts.failedLate()),
-                new Faults(world),
+                faults,
+                new Namesakes(world, faults),
                 new Ailments(world),
                 facts,
                 new LegsMoveForward(world));

@@ -42,6 +42,7 @@ public final class Machine {
 
     private final World world;
     private final Timeline time;
+    private final String label;
     private final int driftPerMillion;
     private final List<SimulatedLoop> loops = new ArrayList<>();
     private final List<NodeProcess.Strand> workers = new ArrayList<>();
@@ -65,7 +66,9 @@ public final class Machine {
     private ToLongFunction<Message> messageCostUs = _ -> 0;
     private UnaryOperator<StateMachine.Factory> wrapper = UnaryOperator.identity();
 
-    Machine(World world, Member member) {
+    /** @param label what traces call it */
+    Machine(World world, Member member, String label) {
+        this.label = label;
         this.world = world;
         this.member = member;
         time = world.time();
@@ -101,6 +104,11 @@ public final class Machine {
         return !process.isDead();
     }
 
+    /** Whether its last process stopped itself for good. */
+    public boolean wasDismissed() {
+        return process.wasDismissed();
+    }
+
     /** The node of a machine that is up. */
     public Node node() {
         return requireNonNull(server).node();
@@ -130,8 +138,8 @@ public final class Machine {
         if (isUp() || retired || destroyed) {
             return;
         }
-        time.trace(() -> name() + " starts");
-        NodeProcess started = new NodeProcess(time, name());
+        time.trace(() -> label + " starts");
+        NodeProcess started = new NodeProcess(time, label);
         process = started;
         disk.mount(started);
         long originMs = time.random().nextLong(-1L << 40, 1L << 40);
@@ -144,8 +152,8 @@ public final class Machine {
         logWriter.delayTurns(logDelayUs);
         Host host = new Host(
                 List.<Loop>copyOf(loops),
-                (_, address, packet) ->
-                        world.machineAt(address).ifPresent(to -> world.wires().send(this, to, packet)),
+                (_, address, packet) -> world.machineAt(address, this)
+                        .ifPresent(to -> world.wires().send(this, to, packet)),
                 disk,
                 logWriter,
                 () -> {
@@ -381,7 +389,7 @@ public final class Machine {
 
     @Override
     public String toString() {
-        return name();
+        return label;
     }
 
     private final class SimulatedLoop implements Loop {

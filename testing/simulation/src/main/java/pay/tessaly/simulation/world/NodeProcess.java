@@ -27,6 +27,7 @@ final class NodeProcess {
     private final List<Strand> strands = new ArrayList<>();
     private @Nullable Strand running;
     private boolean dead;
+    private boolean dismissed;
     private int frozen;
     private int cpuStretch = 1;
 
@@ -42,6 +43,10 @@ final class NodeProcess {
 
     void die() {
         dead = true;
+    }
+
+    boolean wasDismissed() {
+        return dismissed;
     }
 
     boolean isDead() {
@@ -122,6 +127,7 @@ final class NodeProcess {
         } catch (Dismissal dismissal) {
             time.trace(dismissal::getMessage);
             time.count("dismissed nodes", 1);
+            dismissed = true;
             dead = true;
         } catch (RuntimeException | AssertionError bug) {
             time.fail(name + " stopped itself: " + bug, bug);

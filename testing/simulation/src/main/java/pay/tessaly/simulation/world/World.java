@@ -43,6 +43,7 @@ public final class World {
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byName = new HashMap<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
+    private final Map<Machine, Machine> keptConnections = new HashMap<>();
     private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
     private final FeatureLevel build;
     private boolean healed;
@@ -110,12 +111,32 @@ public final class World {
     public Machine addMachine(String zone, List<String> roles) {
         String name = "n" + machines.size();
         Machine machine =
-                new Machine(this, new Member(name, address(name), zone, roles, shape.reactors(), Member.State.ACTIVE));
+                add(new Member(name, address(name), zone, roles, shape.reactors(), Member.State.ACTIVE), name);
+        byName.put(name, machine);
+        return machine;
+    }
+
+    private Machine add(Member member, String label) {
+        Machine machine = new Machine(this, member, label);
         machine.declare(gatewayProfile);
         machines.add(machine);
-        byName.put(name, machine);
         byAddress.put(machine.address(), machine);
         return machine;
+    }
+
+    /** A second machine with this one's name. If it takes the address too, some peers keep their connections to the old one. */
+    public Machine addNamesake(Machine old, boolean takesAddress) {
+        if (takesAddress) {
+            machines().stream().filter(_ -> time.chance(0.5)).forEach(peer -> keptConnections.put(peer, old));
+        }
+        return add(takesAddress ? old.member() : old.member().at("second-" + old.address()), old.name() + "-new");
+    }
+
+    public void leaveNameTo(Machine winner, Machine loser) {
+        loser.retire();
+        keptConnections.clear();
+        byName.put(winner.name(), winner);
+        byAddress.put(winner.address(), winner);
     }
 
     private static String address(String name) {
@@ -143,8 +164,9 @@ public final class World {
         byAddress.put(other.address(), other);
     }
 
-    Optional<Machine> machineAt(String address) {
-        return Optional.ofNullable(byAddress.get(address));
+    Optional<Machine> machineAt(String address, Machine sender) {
+        Machine kept = keptConnections.get(sender);
+        return Optional.ofNullable(kept != null && kept.address().equals(address) ? kept : byAddress.get(address));
     }
 
     /** Whether each shard is led by its preferred node. After the founding that can take seconds. */

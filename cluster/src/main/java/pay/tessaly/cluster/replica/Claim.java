@@ -1,0 +1,100 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.ShardLog;
+
+/**
+ * Ties a slot to one run of one replica. A name, an address and even a data folder can be in two places at once, so every start
+ * makes a new voter. It claims its slot with a number above all earlier ones. Every message carries the highest claims that its
+ * sender knows, and a replica that has heard of a claim counts no earlier holder of that slot again. Since V0_6.
+ *
+ * <p>The {@link RestartRule} takes only reports that were made in the knowledge of this claim. So by the time the new holder takes
+ * part, its peers have shut the old one out and saved that, and have told it all that the old one did. To the shard the old holder
+ * has then crashed, whether or not its process lives.
+ */
+final class Claim {
+    /** What every holder has below V0_6, until it next starts. */
+    static final long UNNUMBERED = 0;
+
+    private static final long NONE = -1;
+
+    /** The lower bits are random, so that two which claim at once differ. */
+    private static final int RANDOM_BITS = 32;
+
+    private final Reactor reactor;
+    private final ShardLog log;
+    private final int replicaId;
+    private final Map<Integer, RestartRule.Report> answers = new TreeMap<>();
+    private long own;
+    private long predecessor;
+
+    Claim(Reactor reactor, ShardLog log, int replicaId) {
+        this.reactor = reactor;
+        this.log = log;
+        this.replicaId = replicaId;
+        own = isRequired() ? NONE : UNNUMBERED;
+    }
+
+    /** A peer's claim shows that the level has risen, even to a node whose placement is behind. */
+    boolean isRequired() {
+        return log.knowsClaims() || reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_6);
+    }
+
+    /** For a replica that has yet to start, since the level may have risen meanwhile. */
+    void dropIfUnnumbered() {
+        own = own == UNNUMBERED && isRequired() ? NONE : own;
+    }
+
+    boolean isMade() {
+        return own != NONE;
+    }
+
+    boolean holds() {
+        return own == log.claim(replicaId);
+    }
+
+    /** Whether another run has claimed the slot since. */
+    boolean isLost() {
+        return isMade() && !holds();
+    }
+
+    long number() {
+        return own;
+    }
+
+    /**
+     * Takes an answer to a probe from before the claim, and makes the claim once it is likely to succeed. No safety rests on that.
+     * It only keeps a newcomer that few of its peers accept from unseating a holder that serves.
+     */
+    void onAnswer(int from, RestartRule.Report report, Shard shard, IntPredicate isAbandoned) {
+        answers.put(from, report);
+        boolean lacksNobody = shard.peers(replicaId)
+                .allMatch(peer -> answers.containsKey(peer)
+                        || isAbandoned.test(peer)
+                        || report.mark().saysOut(peer));
+        boolean allAreStarting = answers.values().stream().noneMatch(RestartRule.Report::vouches);
+        if (lacksNobody || answers.size() + (allAreStarting ? 1 : 0) >= shard.majority()) {
+            predecessor = log.claim(replicaId);
+            own = ((predecessor >> RANDOM_BITS) + 1 << RANDOM_BITS)
+                    + reactor.loop().random().nextLong(1L << RANDOM_BITS);
+            log.raiseClaim(replicaId, own);
+        }
+    }
+
+    /**
+     * Carries on for the slot's last host, which has retired with this claim. Returns false if a later one is known. One that isn't
+     * known yet shuts this replica out, as it would have that host.
+     */
+    boolean succeed(long lastHosts) {
+        if (lastHosts < (isMade() ? predecessor : log.claim(replicaId))) {
+            return false;
+        }
+        own = Math.max(own, lastHosts);
+        return true;
+    }
+}

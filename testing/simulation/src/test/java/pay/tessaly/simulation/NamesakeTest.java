@@ -1,0 +1,57 @@
+package pay.tessaly.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Wires;
+import pay.tessaly.simulation.world.World;
+
+class NamesakeTest {
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1));
+
+    @Test
+    void theReplacementOfALiveNodeIsReportedAndStopsOnceTheLinkHeals() {
+        world.found();
+        time.passUntil(world::areLeadersInPlace, 30_000);
+        Machine old = world.machines().stream()
+                .filter(each -> each.leads(Shard.DIRECTORY_ID))
+                .findFirst()
+                .orElseThrow();
+        Machine misled = world.machines().stream()
+                .filter(each -> each != old)
+                .findFirst()
+                .orElseThrow();
+        Machine fresh = world.addNamesake(old, false);
+        List<Runnable> cuts = List.of(
+                world.wires().add(new Wires.Trouble(Set.of(old), Set.of(misled, fresh), 1, 0, false)),
+                world.wires().add(new Wires.Trouble(Set.of(misled, fresh), Set.of(old), 1, 0, false)));
+        fresh.start();
+        time.passMs(30_000);
+
+        assertThat(old.leads(Shard.DIRECTORY_ID)).isTrue();
+        assertThat(statusAt(old))
+                .contains("two processes hold this name", fresh.member().address());
+
+        cuts.forEach(Runnable::run);
+        time.passMs(20_000);
+
+        assertThat(world.machines()).filteredOn(Machine::wasDismissed).containsExactly(fresh);
+        assertThat(statusAt(old)).doesNotContain("two processes");
+        assertThat(misled.node().whyNotReady()).isEmpty();
+    }
+
+    private String statusAt(Machine machine) {
+        return world.client()
+                .await(() -> machine, "GET", "/v1/cluster", "")
+                .body()
+                .toString();
+    }
+}
