@@ -80,7 +80,7 @@ final class Claim {
         boolean allAreStarting = answers.values().stream().noneMatch(RestartRule.Report::vouches);
         if (lacksNobody || answers.size() + (allAreStarting ? 1 : 0) >= shard.majority()) {
             predecessor = log.claim(replicaId);
-            own = ((predecessor >> RANDOM_BITS) + 1 << RANDOM_BITS)
+            own = (((predecessor >> RANDOM_BITS) + 1) << RANDOM_BITS)
                     + reactor.loop().random().nextLong(1L << RANDOM_BITS);
             log.raiseClaim(replicaId, own);
         }
