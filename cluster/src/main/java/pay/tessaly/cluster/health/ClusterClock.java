@@ -227,22 +227,26 @@ public final class ClusterClock {
         if (!checked.isEmpty()) {
             adopt(median(checked), own);
         } else if (poll.silent == 0 && allAgree(clocks, own)) {
-            startAt(own, waitedMs, time -> adopt(time, own));
+            startAt(own, waitedMs, TimeWitnesses.LONG_STOP_MS, time -> adopt(time, own));
         } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
-            startAt(most.getAsLong(), waitedMs, time -> adopt(time, own));
+            startAt(most.getAsLong(), waitedMs, TimeWitnesses.LONG_STOP_MS, time -> adopt(time, own));
         } else if (poll.isComplete() || waitedMs >= patienceMs(poll)) {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
-            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), waitedMs, this::guess);
+            startAt(
+                    poll.isComplete() ? median(clocks) : clocks.getFirst(),
+                    waitedMs,
+                    TimeWitnesses.LARGE_STEP_MS,
+                    this::guess);
         }
         inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
     }
 
     /** Every time that a starting node takes from clocks, and not from a running peer, passes the witnesses here. */
-    private void startAt(long agreed, long waitedMs, LongConsumer take) {
+    private void startAt(long agreed, long waitedMs, long longestStopMs, LongConsumer take) {
         if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
             return;
         }
-        OptionalLong lastRun = witnesses.insteadOfUnwitnessed(agreed);
+        OptionalLong lastRun = witnesses.insteadOfUnwitnessed(agreed, longestStopMs);
         if (lastRun.isPresent()) {
             // Only a guess, since a peer may have run much later.
             offsetMs = lastRun.getAsLong();

@@ -28,7 +28,7 @@ public final class TimeWitnesses {
     private boolean hasServiceAnswered;
     private OptionalLong serviceOffsetMs = OptionalLong.empty();
     private OptionalLong operatorOffsetMs = OptionalLong.empty();
-    private long operatorSaidMs;
+    private OptionalLong operatorSaidMs = OptionalLong.empty();
 
     /** @param lastRunMs the cluster's time when this node last ran */
     public TimeWitnesses(Loop system, OptionalLong lastRunMs) {
@@ -42,12 +42,12 @@ public final class TimeWitnesses {
         hasServiceAnswered = true;
     }
 
-    /** A time that was heard before says nothing about the present, so it is ignored. */
+    /** Only a change says something about the present. The first value that a run hears may be of any age. */
     public void hearOperator(long wallMs) {
-        if (wallMs != operatorSaidMs) {
-            operatorSaidMs = wallMs;
+        if (wallMs != operatorSaidMs.orElse(wallMs)) {
             operatorOffsetMs = OptionalLong.of(wallMs - system.nowMs());
         }
+        operatorSaidMs = OptionalLong.of(wallMs);
     }
 
     boolean confirm(long offsetMs) {
@@ -77,9 +77,9 @@ public final class TimeWitnesses {
     }
 
     /** The time of the last run, if the clocks are long after it and nobody has said whether they are right. */
-    OptionalLong insteadOfUnwitnessed(long offsetMs) {
+    OptionalLong insteadOfUnwitnessed(long offsetMs, long longestStopMs) {
         return lastRunOffsetMs.stream()
-                .filter(last -> offsetMs - last > LONG_STOP_MS
+                .filter(last -> offsetMs - last > longestStopMs
                         && !confirm(offsetMs)
                         && serviceOffsetMs.stream().allMatch(this::isBeforeLastRun))
                 .findAny();

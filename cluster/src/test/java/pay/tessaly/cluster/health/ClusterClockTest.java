@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.health.ClusterClock.Poll;
 import pay.tessaly.cluster.health.ClusterClock.Reading;
 import pay.tessaly.cluster.host.VirtualLoop;
@@ -19,7 +20,13 @@ class ClusterClockTest {
 
     private final VirtualLoop system = new VirtualLoop();
     private final NodeHealth health = new NodeHealth();
-    private ClusterClock clock = new ClusterClock(system, health, new TimeWitnesses(system, OptionalLong.empty()));
+    private ClusterClock clock = start(OptionalLong.empty(), 0);
+
+    private ClusterClock start(OptionalLong lastRunMs, long lastConfirmedMs) {
+        TimeWitnesses witnesses = new TimeWitnesses(system, lastRunMs);
+        witnesses.hearOperator(lastConfirmedMs);
+        return new ClusterClock(system, health, witnesses);
+    }
 
     private static Reading starting(long errorMs) {
         return new Reading(errorMs, OptionalLong.empty(), false);
@@ -182,9 +189,38 @@ class ClusterClockTest {
         assertThat(errorAfter(2, starting(3 * DAY_MS), starting(4 * DAY_MS))).isZero();
     }
 
+    @Test
+    void aMinorityNeedsAWitnessForAShortStopToo() {
+        startAfterARun(DAY_MS);
+        errorAfter(4, starting(DAY_MS));
+        system.pass(ClusterClock.MAX_UNDECIDED_MS);
+
+        assertThat(errorAfter(4, starting(DAY_MS))).isZero();
+        assertThat(clock.isChecked()).isTrue();
+    }
+
+    @Test
+    void aTimeThatWasConfirmedBeforeTheStartIsNoWitness() {
+        clock = start(OptionalLong.empty(), -MONTH_MS);
+        errorAfter(2, running(0), running(0));
+        errorAfter(2, running(-MONTH_MS), running(-MONTH_MS));
+        system.pass(ClusterClock.LASTING_MS);
+
+        assertThat(errorAfter(2, running(-MONTH_MS), running(-MONTH_MS))).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "wrong-clocks-are-believed", withExceptions = AssertionError.class)
+    void clocksThatAllStartAWeekAheadAreNotBelieved() {
+        startAfterARun(7 * DAY_MS);
+        clock.witnesses().hearService(OptionalLong.empty());
+
+        assertThat(errorAfter(2, starting(7 * DAY_MS), starting(7 * DAY_MS))).isZero();
+    }
+
     private void startAfterARun(long laterMs) {
         system.setWallErrorMs(laterMs);
-        clock = new ClusterClock(system, health, new TimeWitnesses(system, OptionalLong.of(system.nowMs())));
+        clock = start(OptionalLong.of(system.nowMs()), 0);
     }
 
     @Test
