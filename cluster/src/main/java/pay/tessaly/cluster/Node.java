@@ -129,6 +129,7 @@ public final class Node {
                 self.name(),
                 view,
                 segments);
+        membership.folders().watch(storage::syncedPosition);
         Loop first = reactors.getFirst().loop();
         MessageBatcher unchecked =
                 new MessageBatcher(first, view, (address, packet) -> network.send(0, address, packet));
@@ -151,6 +152,7 @@ public final class Node {
                 departure,
                 warmUp,
                 lineage,
+                membership.folders()::isOld,
                 archiver);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
     }

@@ -143,6 +143,11 @@ public abstract class NodeCommand implements Callable<Integer> {
 
     private void acceptLossIfNamed(LossConsent consent, Host host, View view) {
         ArchiveSetting archive = view.hasPlacement() ? ArchiveSetting.of(view.placement()) : null;
+        if (options.startsWithoutArchive) {
+            LOG.warn(
+                    "this node may start without checking its data folder against the archive; leave --start-without-archive out next time");
+            consent.forcedStart().giveUpArchive();
+        }
         boolean isNamed = consent.redeem(host, options.acceptedLosses);
         if (!options.acceptedLosses.isEmpty() && archive != null && archive.stage() != ArchiveSetting.Stage.COPYING) {
             LOG.error(

@@ -119,6 +119,12 @@ final class NodeOptions {
     List<String> acceptedLosses = new ArrayList<>();
 
     @Option(
+            names = "--start-without-archive",
+            description =
+                    "After all nodes have stopped, start though the archive's store is down. Old copies of data folders then go unnoticed.")
+    boolean startsWithoutArchive;
+
+    @Option(
             names = "--confirm-gateway",
             split = ",",
             paramLabel = "NAME",

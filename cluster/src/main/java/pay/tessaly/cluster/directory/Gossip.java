@@ -47,6 +47,14 @@ sealed interface Gossip extends Encodable {
     /** Likewise, to every member: the shards that the sender leads, and that can't commit without such a node. */
     record ShortShards(List<Integer> shards, boolean areShort) implements Gossip {}
 
+    /** How far the sender's write-ahead log is on disk: see {@link FolderWitness}. Since V0_6, like the next. */
+    record Synced(String node, long position) implements Gossip {
+        /** It asks what the receiver last heard. */
+        static final long STARTING = -1;
+    }
+
+    record Witnessed(String node, long position) implements Gossip {}
+
     record News(Placement placement) implements Gossip {}
 
     record Changed(Change change) implements Gossip {}
@@ -85,6 +93,9 @@ sealed interface Gossip extends Encodable {
                 out.number(9).text(node).flag(isShort);
             case ShortShards(List<Integer> shards, boolean areShort) ->
                 out.number(10).list(shards, (shard, to) -> to.number(shard)).flag(areShort);
+            case Synced(String node, long position) -> out.number(11).text(node).number(position);
+            case Witnessed(String node, long position) ->
+                out.number(12).text(node).number(position);
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
             case Pong(
@@ -127,6 +138,8 @@ sealed interface Gossip extends Encodable {
             case 8 -> new Whereabouts(in.text(), in.list(Decoder::text), in.flag());
             case 9 -> new ShortOfDisk(in.text(), in.flag());
             case 10 -> new ShortShards(in.list(Decoder::count), in.flag());
+            case 11 -> new Synced(in.text(), in.number());
+            case 12 -> new Witnessed(in.text(), in.number());
             default -> throw MalformedException.unknown("gossip", tag);
         };
     }

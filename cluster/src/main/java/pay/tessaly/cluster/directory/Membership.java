@@ -66,6 +66,7 @@ public final class Membership {
     private final DiskNews diskNews;
     private final SettingsReach reach;
     private final DirectoryLocator locator;
+    private final FolderWitness folders;
     private GossipPeers peers;
 
     /** The newest placement that is saved. The view has it with the locator's corrections. */
@@ -98,6 +99,7 @@ public final class Membership {
         diskNews = new DiskNews(reactor, self.name(), this::send);
         renewal = new LeaseRenewal(reactor.loop(), reactor.view().settings());
         reach = new SettingsReach(reactor, self, this::ping);
+        folders = new FolderWitness(reactor, self.name(), disk, worker, this::send);
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
         heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal, locator::takeSightings);
         peers = new GossipPeers(List.of(self.address()), 0);
@@ -134,6 +136,7 @@ public final class Membership {
         }
         peers.sample().forEach(this::ping);
         diskNews.announceShards();
+        folders.tick(peers.sample());
         ticksWithPings++;
         clocks.tick(peers).forEach(this::ping);
         monitor.tick(peers.sample());
@@ -183,6 +186,10 @@ public final class Membership {
             polled.stream().filter(address -> !peers.sample().contains(address)).forEach(this::ping);
         }
         return hearsMost(polled);
+    }
+
+    public FolderWitness folders() {
+        return folders;
     }
 
     public SettingsReach reach() {
@@ -243,6 +250,8 @@ public final class Membership {
             }
             case Gossip.ShortOfDisk news -> diskNews.hear(news);
             case Gossip.ShortShards news -> diskNews.hear(news);
+            case Gossip.Synced news -> folders.hear(from, news);
+            case Gossip.Witnessed word -> folders.hear(word);
             case Gossip.Ping ping -> onPing(from, ping);
             case Gossip.Pong pong -> {
                 askIfNewer(from, pong.version());
@@ -300,6 +309,8 @@ public final class Membership {
                     Gossip.Pong _,
                     Gossip.Whereabouts _,
                     Gossip.ShortOfDisk _,
+                    Gossip.Synced _,
+                    Gossip.Witnessed _,
                     Gossip.ShortShards _ -> lobby.greet(from);
             case Gossip.Waiting waiting -> lobby.onWaiting(from, waiting);
             case Gossip.Enlist enlist -> lobby.onEnlist(from, enlist);

@@ -22,21 +22,20 @@ import pay.tessaly.cluster.store.LogPosition;
  * store doesn't go back with the disks. So if no replica's log gets that far, they are all old.
  */
 final class ArchiveFloor {
-    /**
-     * The directory then starts without an answer, or a lost store could never be replaced once all nodes had restarted. The other
-     * shards wait, if they can confirm nothing meanwhile.
-     */
+    /** Even a store that an operator has given up gets this long to answer. */
     private static final long PATIENCE_MS = 10_000;
 
     private final Archiver archiver;
     private final Loop loop;
     private final int shard;
+    private final ForcedStart orders;
     private final BooleanSupplier isWanted;
     private @Nullable Uplink asked;
     private long askedMs;
     private @Nullable LogPosition end;
 
-    ArchiveFloor(Archiver archiver, Loop loop, int shard, BooleanSupplier isWanted) {
+    ArchiveFloor(Archiver archiver, Loop loop, int shard, ForcedStart orders, BooleanSupplier isWanted) {
+        this.orders = orders;
         this.archiver = archiver;
         this.loop = loop;
         this.shard = shard;
@@ -51,6 +50,12 @@ final class ArchiveFloor {
                         || uplink.setting().stage().protects());
     }
 
+    /** Whether a log that reaches its end has all that was confirmed. */
+    boolean hasAllConfirmed() {
+        Uplink uplink = archiver.uplink(loop);
+        return uplink != null && uplink.setting().stage().isComplete() && !orders.givesUpArchive();
+    }
+
     /** Null until the store has answered. The first call asks it. */
     @Nullable
     LogPosition end() {
@@ -63,9 +68,10 @@ final class ArchiveFloor {
             askedMs = loop.nowMs();
             new Search(uplink.calls(loop, isWanted), uplink.epoch()).start();
         }
-        boolean givesUp =
-                (shard == Shard.DIRECTORY_ID || uplink.setting().stage().trails())
-                        && loop.nowMs() - askedMs > PATIENCE_MS;
+        // The other shards could confirm nothing without a synchronous archive anyway.
+        boolean givesUp = orders.givesUpArchive()
+                && (shard == Shard.DIRECTORY_ID || uplink.setting().stage().trails())
+                && loop.nowMs() - askedMs > PATIENCE_MS;
         return end == null && givesUp ? LogPosition.EMPTY : end;
     }
 

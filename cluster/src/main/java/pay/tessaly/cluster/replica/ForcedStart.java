@@ -17,6 +17,16 @@ public final class ForcedStart {
     }
 
     private volatile @Nullable Order latest;
+    private volatile boolean givesUpArchive;
+
+    /** For the whole of this run: replicas may start though the archive's store doesn't answer. */
+    public void giveUpArchive() {
+        givesUpArchive = true;
+    }
+
+    boolean givesUpArchive() {
+        return givesUpArchive;
+    }
 
     public void order(String withoutNode) {
         latest = new Order(withoutNode);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +42,7 @@ public final class Replicas {
             Departure departure,
             WarmUp warmUp,
             LineageCheck lineage,
+            BooleanSupplier isFolderOld,
             Archiver archiver) {}
 
     private final Reactor reactor;

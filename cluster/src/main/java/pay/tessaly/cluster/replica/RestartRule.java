@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ import pay.tessaly.cluster.store.ShardLog;
  * acknowledgement, and complete a majority with it after the three have answered.
  *
  * <p>There are two ways past a silent peer. The furthest fresh report may say that it is out: see {@link QuorumMark}. Its own log
- * can't excuse a peer, since an old disk may say that one is out which has long returned. Or a leader commits a new entry
+ * can't excuse a peer, since an old disk may say that one is out which has long returned. Nor can peers that are starting too, since
+ * all their disks may be old. Or a leader commits a new entry
  * without either of them, which takes a group of five: see {@link FloorOffers}.
  *
  * <p>If most disks are old, none of this can tell. An archive can: unless a peer is known to be up to date, some log must reach the
@@ -43,6 +45,7 @@ final class RestartRule {
      * @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk
      * @param vouches whether it has reached its floor since it started. Below V0_6, only told in a cluster with an archive
      * @param isUnsaved whether the asker's {@link Claim} has yet to reach its disk
+     * @param isOld whether its folder is known to be an old copy, and it has yet to reach its floor. Since V0_6
      */
     record Report(
             long nonce,
@@ -51,21 +54,23 @@ final class RestartRule {
             boolean damaged,
             boolean vouches,
             boolean isUnsaved,
+            boolean isOld,
             QuorumMark mark)
             implements Encodable {
         private static final int VOUCHES = 1;
         private static final int UNSAVED = 2;
+        private static final int OLD = 3;
 
         Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) {
-            this(nonce, term, last, damaged, false, false, mark);
+            this(nonce, term, last, damaged, false, false, false, mark);
         }
 
         Report vouching() {
-            return new Report(nonce, term, last, damaged, true, isUnsaved, mark);
+            return new Report(nonce, term, last, damaged, true, isUnsaved, isOld, mark);
         }
 
         Report unsaved() {
-            return new Report(nonce, term, last, damaged, vouches, true, mark);
+            return new Report(nonce, term, last, damaged, vouches, true, isOld, mark);
         }
 
         @Override
@@ -74,6 +79,7 @@ final class RestartRule {
             mark.write(TaggedFields.writeIfAny(out.flag(damaged))
                     .flag(VOUCHES, vouches)
                     .flag(UNSAVED, isUnsaved)
+                    .flag(OLD, isOld)
                     .end());
         }
 
@@ -82,8 +88,16 @@ final class RestartRule {
             int term = in.count();
             LogPosition last = LogPosition.read(in);
             boolean damaged = in.flag();
-            var more = TaggedFields.readIfAny(in, UNSAVED);
-            return new Report(nonce, term, last, damaged, more.flag(VOUCHES), more.flag(UNSAVED), QuorumMark.read(in));
+            var more = TaggedFields.readIfAny(in, OLD);
+            return new Report(
+                    nonce,
+                    term,
+                    last,
+                    damaged,
+                    more.flag(VOUCHES),
+                    more.flag(UNSAVED),
+                    more.flag(OLD),
+                    QuorumMark.read(in));
         }
     }
 
@@ -107,6 +121,9 @@ final class RestartRule {
     private @Nullable LogPosition acceptedBeyond;
     private BooleanSupplier pause = () -> true;
     private Supplier<@Nullable LogPosition> archiveEnd = () -> LogPosition.EMPTY;
+    private BooleanSupplier isFolderOld = () -> false;
+    private BooleanSupplier doubtsDisks = () -> false;
+    private boolean isSeatForced;
     private boolean isBehindArchive;
     private boolean hasPaused;
     private boolean awaitsPause;
@@ -155,6 +172,15 @@ final class RestartRule {
         archiveEnd = end;
     }
 
+    /**
+     * @param doubts whether peers say if they vouch, and no archive shows what old disks lack
+     * @param isOld whether this node's folder is known to have gone back
+     */
+    void doubtDisks(BooleanSupplier doubts, BooleanSupplier isOld) {
+        doubtsDisks = doubts;
+        isFolderOld = isOld;
+    }
+
     /** Whether it is halted since no log that it knows of has all that the archive has. */
     boolean isBehindArchive() {
         return halted && isBehindArchive;
@@ -194,7 +220,11 @@ final class RestartRule {
      */
     Report report(long askedWith, boolean leads) {
         ShardLog.End end = leads ? log.end() : log.syncedEnd();
-        return new Report(askedWith, log.term(), end.last(), isDamaged(), end.mark());
+        return new Report(askedWith, log.term(), end.last(), isDamaged(), false, false, isOld(), end.mark());
+    }
+
+    private boolean isOld() {
+        return !hasReachedFloor() && isFolderOld.getAsBoolean();
     }
 
     boolean isDamaged() {
@@ -228,10 +258,7 @@ final class RestartRule {
             return;
         }
         isBehindArchive = furthest().isBefore(archived);
-        damaged = IntStream.range(0, replicas)
-                .filter(this::countsAsDamaged)
-                .boxed()
-                .toList();
+        damaged = findDamaged();
         boolean isAccepted = acceptedBeyond != null && !furthest().isBefore(acceptedBeyond);
         boolean isLost = mayHaveLostData && damaged.size() > Shard.minorityOf(replicas);
         hasPaused = hasPaused || (isLost && isAccepted && pause.getAsBoolean());
@@ -263,7 +290,7 @@ final class RestartRule {
 
     private boolean hasEnoughReports() {
         return peers().allMatch(peer ->
-                reports.containsKey(peer) || (isOut(peer) && !waitsForAbsent) || abandoned.contains(peer));
+                reports.containsKey(peer) || (isExcused(peer) && !waitsForAbsent) || abandoned.contains(peer));
     }
 
     /**
@@ -277,7 +304,23 @@ final class RestartRule {
     }
 
     private boolean lacksUnexcusedReport() {
-        return peers().anyMatch(peer -> !reports.containsKey(peer) && !isOut(peer));
+        return peers().anyMatch(peer -> !reports.containsKey(peer) && !isExcused(peer));
+    }
+
+    private boolean isExcused(int peer) {
+        return isOut(peer) && (!doubtsDisks.getAsBoolean() || isVouchedOut(peer));
+    }
+
+    /** Whether so many running replicas have it out that the rest of those that are in can't have taken it back. */
+    private boolean isVouchedOut(int peer) {
+        List<List<Integer>> words = reports.values().stream()
+                .filter(Report::vouches)
+                .map(report -> replicasThat(report.mark::saysOut))
+                .toList();
+        return words.stream().filter(out -> out.contains(peer)).anyMatch(out -> {
+            long agreeing = words.stream().filter(word -> word.containsAll(out)).count();
+            return replicas - out.size() - agreeing < Shard.majorityOf(replicas);
+        });
     }
 
     private boolean isOut(int peer) {
@@ -287,6 +330,23 @@ final class RestartRule {
                 .reduce((one, other) -> one.last.isBefore(other.last) ? other : one)
                 .filter(report -> report.mark.saysOut(peer))
                 .isPresent();
+    }
+
+    /** An old disk catches up from a whole shard. But once a peer is given up, it may be the only one that had that peer's commits. */
+    private List<Integer> findDamaged() {
+        List<Integer> withOld = replicasThat(each ->
+                isKnownOld(each) || (countsAsDamaged(each) && !furthestMark().saysOut(each)));
+        boolean givesUp = (isSeatForced || !abandoned.isEmpty()) && doubtsDisks.getAsBoolean();
+        return givesUp && withOld.size() > Shard.minorityOf(replicas) ? withOld : replicasThat(this::countsAsDamaged);
+    }
+
+    private List<Integer> replicasThat(IntPredicate test) {
+        return IntStream.range(0, replicas).filter(test).boxed().toList();
+    }
+
+    private boolean isKnownOld(int replicaId) {
+        Report report = reports.get(replicaId);
+        return replicaId == assignment % replicas ? isOld() : report != null && report.isOld;
     }
 
     /** No commit rests on one that is out. One that was abandoned has lost whatever it had. */
@@ -337,6 +397,11 @@ final class RestartRule {
     /** The replica, if any, that has a new host by a move that has yet to be cleared. */
     void setNewSeat(int replicaId) {
         newSeat = replicaId;
+    }
+
+    /** Whether that move gave up on its old host, since an operator removed it. */
+    void setSeatForced(boolean forced) {
+        isSeatForced = forced;
     }
 
     /** For a moment even a peer that is out is waited for. If this disk and the one that says so are both old, it has the rest. */

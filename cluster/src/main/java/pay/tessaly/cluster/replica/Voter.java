@@ -78,13 +78,18 @@ final class Voter implements Consensus.Owner {
         rule = new RestartRule(
                 log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId), shard.replicas());
         archive = new ArchiveFloor(
-                shared.archiver(), reactor.loop(), shardId, () -> !isRetired && !rule.hasReachedFloor());
+                shared.archiver(),
+                reactor.loop(),
+                shardId,
+                shared.lossConsent().forcedStart(),
+                () -> !isRetired && !rule.hasReachedFloor());
         rule.checkAgainst(archive::end);
+        claim = new Claim(reactor, log, replicaId);
+        rule.doubtDisks(() -> claim.isRequired() && !archive.hasAllConfirmed(), shared.isFolderOld());
         rule.acceptLossBeyond(archive.applies() ? null : shared.lossConsent().take(shardId));
         // The directory saves the pause, so it can only ask for one.
         rule.pauseFirst(
                 () -> shared.lossConsent().requirePause(reactor.loop().nowMs()) || shardId == Shard.DIRECTORY_ID);
-        claim = new Claim(reactor, log, replicaId);
         peers = new PeerLink(reactor, log, shard, replicaId, claim, this::onMoved);
         probes = new Probes(reactor.loop(), peers, replicaId, shard.replicas());
         roll = new RollCall(reactor.loop(), peers, replicaId, shard.replicas());
@@ -384,6 +389,7 @@ final class Voter implements Consensus.Owner {
         rule.setWaitsForAbsent(reactor.loop().nowMs() - firstReportMs < ABSENT_ANSWER_MS);
         Shard.Move switched = shard().switchedMove();
         rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
+        rule.setSeatForced(switched != null && switched.ticket() == 0);
         Placement placement = reactor.view().placement();
         rule.onReport(from, report, placement.isFounded() && !placement.splits().isNew(shardId));
         halt.onReport(rule, shard(), archive.applies());

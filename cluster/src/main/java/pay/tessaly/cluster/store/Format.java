@@ -25,7 +25,8 @@ public enum Format {
     /** How far a restore from an archive has come with a shard. */
     RESTORE,
     INDEX,
-    OUTLINE;
+    OUTLINE,
+    WITNESSED;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

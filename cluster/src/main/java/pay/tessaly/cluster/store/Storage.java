@@ -177,6 +177,11 @@ public final class Storage {
         }
     }
 
+    /** A position up to which the write-ahead log is on disk. For any thread. */
+    public long syncedPosition() {
+        return savedSummary.end();
+    }
+
     /** Of every shard on this disk, as of its last tick. For any thread. */
     public Map<Integer, Lineage> lineages() {
         return lineages;

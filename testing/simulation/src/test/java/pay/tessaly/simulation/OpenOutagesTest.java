@@ -2,17 +2,20 @@ package pay.tessaly.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.script.OldDisks;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 
-/** Outages that still lose data or need an operator. Each has its reason in {@code journal/bugs}. */
+/** Outages that may lose data or need an operator. Each that still does has its reason in {@code journal/bugs}. */
 class OpenOutagesTest {
     private static final String SALE = "/v1/checkouts/sale";
 
@@ -26,11 +29,60 @@ class OpenOutagesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "two-old-disks-look-healthy", withExceptions = AssertionError.class)
     void twoOldDisksLoseNothingWhileTheThirdNodeIsSilent() {
         String saved = new OldDisks(world).goBackUnseen();
 
         assertThat(world.client().await("GET", saved, "").status()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "two-old-disks-look-healthy", withExceptions = AssertionError.class)
+    void disksThatAllGoBackDenyNoSale() {
+        List<MemoryDisk> copies =
+                world.machines().stream().map(each -> each.disk().copy()).toList();
+        world.client().await("PUT", SALE + "?wait=9", Probe.CHECKOUT);
+        for (int each = 0; each < copies.size(); each++) {
+            world.machines().get(each).replaceDisk(copies.get(each));
+        }
+        world.machines().forEach(Machine::start);
+
+        assertThat(getsALeader()).isFalse();
+    }
+
+    @Test
+    void aForcedStartHaltsOnAFolderThatAPeerKnowsToBeOld() {
+        forceAStartOnAnOldCopy(true);
+
+        assertThat(getsALeader()).isFalse();
+        world.machines().forEach(Machine::start);
+        assertThat(world.client().await("GET", SALE, "").status()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "start-without-on-one-old-disk", withExceptions = AssertionError.class)
+    void andOnOneThatNoPeerDoes() {
+        forceAStartOnAnOldCopy(false);
+
+        assertThat(getsALeader()).isFalse();
+    }
+
+    /** Only n0 and n1 have the sale. Then all lose power, n0 goes back to a copy, and n1 stays dead. */
+    private void forceAStartOnAnOldCopy(boolean tradesBeforeTheCut) {
+        Machine old = world.machine("n0");
+        time.passMs(10_000);
+        MemoryDisk copy = old.disk().copy();
+        if (tradesBeforeTheCut) {
+            world.client().await("PUT", SALE + "0?wait=9", Probe.CHECKOUT);
+            time.passMs(2000);
+        }
+        Runnable heal = FalseDeath.of(world.machine("n2"), world);
+        world.client().await(() -> old, "PUT", SALE + "?wait=9", Probe.CHECKOUT);
+        world.machines().forEach(Machine::cutPower);
+        old.replaceDisk(copy);
+        heal.run();
+        List.of(old, world.machine("n2")).forEach(Machine::start);
+        time.passMs(5000);
+        world.client().await(() -> old, "POST", "/v1/cluster/nodes/n1/start-without", "");
     }
 
     @Test

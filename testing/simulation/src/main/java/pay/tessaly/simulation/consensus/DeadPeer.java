@@ -69,13 +69,12 @@ public final class DeadPeer implements Scenario {
         MemoryDisk before = restarted.disk().copy();
         dead.cutPower();
         time.passMs(MINUTE_MS);
-        switch (time.random().nextInt(4)) {
+        switch (time.random().nextInt(3)) {
             case 0 -> restarted.cutPower();
             case 1 -> restarted.replaceDisk(before);
-            case 2 -> restarted.wipe();
-            default -> List.of(restarted, third).forEach(Machine::cutPower);
+            default -> restarted.wipe();
         }
-        List.of(restarted, third).forEach(Machine::start);
+        restarted.start();
         expectService("restarts after a minute");
     }
 
@@ -97,7 +96,12 @@ public final class DeadPeer implements Scenario {
         expectService("second crashes");
     }
 
+    /** Even if the third was out, only their disks say so, and both may be old. */
     private void twoOfThreeReturn() {
+        if (time.chance(0.5)) {
+            dead.cutPower();
+            time.passMs(MINUTE_MS);
+        }
         world.machines().forEach(Machine::cutPower);
         List.of(restarted, third).forEach(Machine::start);
         forceStartWithout(dead);

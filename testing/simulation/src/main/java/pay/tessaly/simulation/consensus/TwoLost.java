@@ -15,7 +15,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * Five nodes with five replicas lose any two, in each way that they can. Service must go on with no operator, who is needed
- * only if a third crashes before the dead are out of the quorums.
+ * only if a third crashes before the dead are out of the quorums, or all the rest crash at once.
  */
 public final class TwoLost implements Scenario {
     private static final long SERVING_MS = 5000;
@@ -127,10 +127,13 @@ public final class TwoLost implements Scenario {
         time.passMs(OUT_MS);
         if (time.chance(0.5)) {
             loseDisk(third, old);
+            third.start();
         } else {
+            // Only their disks say that the two are out, and all three may be old.
             others.forEach(Machine::cutPower);
+            others.forEach(Machine::start);
+            forceStartWithoutBoth();
         }
-        others.forEach(Machine::start);
         expectService("restarts beside two that are out");
     }
 
@@ -146,6 +149,11 @@ public final class TwoLost implements Scenario {
     private void thirdCrashesAtOnce() {
         List.of(first, second, third).forEach(Machine::cutPower);
         third.start();
+        forceStartWithoutBoth();
+        expectService("forced starts without two");
+    }
+
+    private void forceStartWithoutBoth() {
         for (Machine gone : List.of(first, second)) {
             time.passMs(SERVING_MS);
             Violation.unless(
@@ -156,7 +164,6 @@ public final class TwoLost implements Scenario {
             Reply reply = world.client().await("POST", "/v1/cluster/nodes/" + gone + "/start-without", "");
             Violation.unless(reply.isSuccess(), "the operator was refused: %s", reply);
         }
-        expectService("forced starts without two");
     }
 
     private void loseDisk(Machine machine, MemoryDisk old) {

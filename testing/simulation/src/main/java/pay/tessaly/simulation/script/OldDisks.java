@@ -3,6 +3,7 @@ package pay.tessaly.simulation.script;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Scenario;
@@ -12,7 +13,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * Most nodes go back to disks from a time when the others were out of the quorums, so they have no reason to wait for those.
- * While the others are up, nothing may be lost. If they are silent then, the loss must at least show once they are heard.
+ * Nothing may be lost, whether the others are up or silent. If an operator gives those up, the loss must show once they are heard.
  */
 public final class OldDisks implements Scenario {
     private static final long TAKEN_OUT_MS = 21_000;
@@ -34,20 +35,19 @@ public final class OldDisks implements Scenario {
         most = world.machines().subList(minority, world.shape().replicas());
     }
 
-    /** With an archive, nothing may be lost even while the others are silent. */
+    /** With an archive, its end is what holds the old disks back. */
     public Scenario withArchive() {
         return new Scenario() {
             @Override
             public void inspect() {
-                goBackUnseen();
-                saves.requireKept();
+                othersAreSilent();
             }
         };
     }
 
     @Override
     public void inspect() {
-        List<Runnable> scripts = List.of(this::snapshots, this::drill, this::lossShows);
+        List<Runnable> scripts = List.of(this::snapshots, this::drill, this::othersAreSilent, this::lossShows);
         time.any(scripts).run();
     }
 
@@ -87,12 +87,28 @@ public final class OldDisks implements Scenario {
         time.count("drills beside a current node", 1);
     }
 
-    private void lossShows() {
+    private void othersAreSilent() {
         goBackUnseen();
+        saves.requireKept();
+        time.count("snapshots beside a silent node", 1);
+    }
+
+    private void lossShows() {
+        List<MemoryDisk> old = copyWhileOthersAreOut();
+        saveOnAll();
+        List<Runnable> cuts =
+                current.stream().map(machine -> FalseDeath.of(machine, world)).toList();
+        restartOn(old);
+        current.forEach(gone ->
+                world.client().await(most::getFirst, "POST", "/v1/cluster/nodes/" + gone + "/start-without", ""));
+        time.passMs(SERVING_MS);
+        cuts.forEach(Runnable::run);
+        time.passMs(SERVING_MS);
         Violation.unless(
                 current.stream()
-                        .allMatch(machine -> machine.disk().list("set-aside").stream()
-                                .anyMatch(file -> file.startsWith("shard-" + Stage.SHARD))),
+                        .allMatch(machine -> !machine.node().whyNotReady().isEmpty()
+                                || machine.disk().list("set-aside").stream()
+                                        .anyMatch(file -> file.startsWith("shard-" + Stage.SHARD))),
                 "a replica with writes that the others lost went on as if nothing had happened: %s",
                 world);
         time.count("losses that showed", 1);

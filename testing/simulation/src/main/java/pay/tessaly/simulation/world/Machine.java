@@ -59,6 +59,7 @@ public final class Machine {
     private FeatureLevel build;
     private long wallErrorMs;
     private boolean acceptDataLoss;
+    private boolean startsWithoutArchive;
     private boolean retired;
     private boolean destroyed;
     private NodeProcess.@Nullable Strand logWriter;
@@ -167,6 +168,9 @@ public final class Machine {
                 }));
         started.run(() -> {
             LossConsent consent = new LossConsent(name());
+            if (startsWithoutArchive) {
+                consent.forcedStart().giveUpArchive();
+            }
             handlers.clear();
             server = new Server(
                     config(consent),
@@ -359,6 +363,11 @@ public final class Machine {
     /** For its next starts. */
     public void acceptDataLoss(boolean accepts) {
         acceptDataLoss = accepts;
+    }
+
+    /** For its next starts. */
+    public void startWithoutArchive() {
+        startsWithoutArchive = true;
     }
 
     public void receive(Machine from, byte[] packet) {

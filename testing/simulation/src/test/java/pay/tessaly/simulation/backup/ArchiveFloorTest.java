@@ -86,10 +86,17 @@ class ArchiveFloorTest {
     }
 
     @Test
-    void afterABlackoutOnlyTheDirectoryStartsWithoutTheStore() {
+    void afterABlackoutOnlyTheDirectoryStartsWithoutTheStoreAndOnlyOnAnOperatorsWord() {
         shop.sell("c", "a");
         Runnable reconnect = world.store().cutOff(_ -> true);
         world.machines().forEach(Machine::cutPower);
+        world.machines().forEach(Machine::start);
+        world.time().passMs(60_000);
+
+        assertThat(world.machines()).noneMatch(machine -> machine.leads(Shard.DIRECTORY_ID));
+
+        world.machines().forEach(Machine::startWithoutArchive);
+        world.machines().forEach(Machine::kill);
         world.machines().forEach(Machine::start);
         world.time().passMs(20_000);
 
