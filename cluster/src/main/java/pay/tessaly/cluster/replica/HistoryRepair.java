@@ -30,6 +30,7 @@ final class HistoryRepair {
     private boolean halted;
     private long nextMs;
     private long progressMs;
+    private long repairedMs = Long.MIN_VALUE;
 
     HistoryRepair(Reactor reactor, String node, int shard, ShardStore store) {
         this.reactor = reactor;
@@ -111,6 +112,11 @@ final class HistoryRepair {
         LOG.info("the history of shard {} is repaired from byte {} on", shard, position);
         fetching = false;
         progressMs = reactor.loop().nowMs();
+        repairedMs = progressMs;
+    }
+
+    boolean hasRepairedSince(long sinceMs) {
+        return repairedMs >= sinceMs;
     }
 
     boolean isHalted() {

@@ -201,8 +201,10 @@ final class Replica {
                 int replicas = shard().replicas();
                 copyFrom((moving + 1 + reactor.loop().random().nextInt(replicas - 1)) % replicas);
             }
-            if (reactor.loop().nowMs() >= nextScrubMs) {
-                nextScrubMs = reactor.loop().nowMs() + SCRUB_EVERY_MS;
+            long nowMs = reactor.loop().nowMs();
+            // A check stops at the first damage, and more is likely to follow.
+            if (nowMs >= nextScrubMs || repair.hasRepairedSince(nowMs - SCRUB_EVERY_MS)) {
+                nextScrubMs = nowMs + SCRUB_EVERY_MS;
                 store.scrub();
             }
         } else {
