@@ -31,7 +31,7 @@ replica of the directory saw no leader, so it sent no heartbeat. It now also yie
 
 We also weighed an exit at the first lost claim. But a dead run's claim can arrive late, so a replica starts again, and exits at the third.
 
-**Cost.** A start takes one more round trip, and a sync at the peers. Each message between replicas has about 17 more bytes, or 27 with five.
+**Cost.** A start takes one more round trip, and a sync at the peers. Each message between replicas has 26 more bytes, or 42 with five.
 A node with an empty disk now waits while another's disk hangs, unless there are five. Until every node runs 0.6, the bug remains.
 
 **Test.** The suites `namesakes` and `five-namesakes`, and a fifth of the seeds of `faults` and `five-faults`. With the claims planted out

@@ -11,9 +11,9 @@ So the shard halts. It goes on with all its writes if X returns, and otherwise o
 
 We didn't count such a folder as lost in every start. Two old disks beside a current one would then halt, where they now catch up. Nor does every forced start pause intake: that saves no write, and nearly all are harmless.
 
-**What has no fix among the nodes.** B may have heard nothing of A since the copy was made, or have lost its last 5 s in a power cut. A and B then have the very disks that they would have if X and A had died as B was cut off.
+**What has no fix among the nodes.** B may have heard nothing of A since the copy was made, or have lost its last two seconds in a power cut. A and B then have the very disks that they would have if X and A had died as B was cut off.
 In that history the command must work, since nothing else brings the shard back. A synchronous archive tells the two apart. The gateway's feed would too, if a lost write moved money; that check wasn't built.
 
-**Cost.** One small file, written at most every 5 s, and one more message with each ping. A forced start on a known old copy now halts even if nothing was lost.
+**Cost.** One small file, written at most once a second, and one more message with each ping. A forced start on a known old copy now halts even if nothing was lost.
 
 **Test.** `OpenOutagesTest.aForcedStartHaltsOnAFolderThatAPeerKnowsToBeOld`. `andOnOneThatNoPeerDoes` is expected to fail.

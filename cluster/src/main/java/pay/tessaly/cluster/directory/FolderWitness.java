@@ -24,7 +24,7 @@ import pay.tessaly.cluster.store.Format;
 public final class FolderWitness {
     private static final Logger LOG = LoggerFactory.getLogger(FolderWitness.class);
     private static final String FILE = "witnessed";
-    private static final long SAVE_EVERY_MS = 5000;
+    private static final long SAVE_EVERY_MS = 1000;
 
     private final Reactor reactor;
     private final String self;

@@ -24,7 +24,7 @@ final class Claim {
     private static final long NONE = -1;
 
     /** The lower bits are random, so that two which claim at once differ. */
-    private static final int RANDOM_BITS = 32;
+    private static final int RANDOM_BITS = 24;
 
     private final Reactor reactor;
     private final ShardLog log;
@@ -80,8 +80,10 @@ final class Claim {
         boolean allAreStarting = answers.values().stream().noneMatch(RestartRule.Report::vouches);
         if (lacksNobody || answers.size() + (allAreStarting ? 1 : 0) >= shard.majority()) {
             predecessor = log.claim(replicaId);
-            own = (((predecessor >> RANDOM_BITS) + 1) << RANDOM_BITS)
-                    + reactor.loop().random().nextLong(1L << RANDOM_BITS);
+            // The time only spares it from losing to a dead run's claim that no peer has told of.
+            long count =
+                    Math.max((predecessor >> RANDOM_BITS) + 1, reactor.loop().wallMs() / 1000);
+            own = (count << RANDOM_BITS) + reactor.loop().random().nextLong(1L << RANDOM_BITS);
             log.raiseClaim(replicaId, own);
         }
     }

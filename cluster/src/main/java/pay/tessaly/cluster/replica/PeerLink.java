@@ -51,9 +51,9 @@ final class PeerLink {
      * Whom a message is from.
      *
      * @param holds whether it holds its slot, by all that is known here
-     * @param counts whether, besides, this replica holds its own and the sender knew that
+     * @param knowsClaim whether it knew of this replica's claim
      */
-    record Sender(int replicaId, boolean holds, boolean counts) {}
+    record Sender(int replicaId, boolean holds, boolean knowsClaim) {}
 
     private final Reactor reactor;
     private final ShardLog log;
@@ -170,6 +170,6 @@ final class PeerLink {
             return null;
         }
         boolean holds = held && claims[from] == log.claim(from);
-        return new Sender(from, holds, holds && claim.holds() && claims[replicaId] == claim.number());
+        return new Sender(from, holds, claims[replicaId] == claim.number());
     }
 }

@@ -277,7 +277,7 @@ final class Voter implements Consensus.Owner {
         }
         int from = sender.replicaId();
         Kind kind = message.choice(Kind.ALL);
-        if (!sender.counts() && !Kind.BEFORE_A_CLAIM.contains(kind)) {
+        if (!(sender.holds() && claim.holds()) && !Kind.BEFORE_A_CLAIM.contains(kind)) {
             return;
         }
         switch (kind) {
@@ -377,7 +377,7 @@ final class Voter implements Consensus.Owner {
             if (claim.isMade()) {
                 probe();
             }
-        } else if (sender.counts() && claim.holds()) {
+        } else if (sender.holds() && sender.knowsClaim() && claim.holds()) {
             applyRule(from, report);
         }
     }

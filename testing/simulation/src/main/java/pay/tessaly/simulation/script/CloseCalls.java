@@ -10,6 +10,7 @@ import static pay.tessaly.simulation.script.PeerMessage.Kind.VOTED;
 
 import java.util.ArrayList;
 import java.util.List;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -98,7 +99,13 @@ public final class CloseCalls implements Scenario {
         second.arrival().run();
         stage.next(message -> message.is(VOTED, voter, rival)).arrival().run();
         granted.arrival().run();
-        stage.await(() -> Stage.leads(first.from()), "the first vote to count");
+        if (world.build().atLeast(FeatureLevel.V0_6)) {
+            stage.passMs(ROUND_MS);
+            Violation.unless(!Stage.leads(rival), "a replica voted twice in one term");
+            Violation.unless(!Stage.leads(first.from()), "the vote of a run that was shut out counted");
+        } else {
+            stage.await(() -> Stage.leads(first.from()), "the first vote to count");
+        }
 
         releaseFirst.run();
         releaseSecond.run();

@@ -72,6 +72,7 @@ public final class OldDisks implements Scenario {
     private void drill() {
         List<MemoryDisk> real = copyWhileOthersAreOut();
         restartOn(copy());
+        giveOthersUp();
         new Saves(world, "drill").submit(most.getFirst());
         time.passMs(SERVING_MS);
         List<MemoryDisk> drilled = copy();
@@ -99,9 +100,7 @@ public final class OldDisks implements Scenario {
         List<Runnable> cuts =
                 current.stream().map(machine -> FalseDeath.of(machine, world)).toList();
         restartOn(old);
-        current.forEach(gone ->
-                world.client().await(most::getFirst, "POST", "/v1/cluster/nodes/" + gone + "/start-without", ""));
-        time.passMs(SERVING_MS);
+        giveOthersUp();
         cuts.forEach(Runnable::run);
         time.passMs(SERVING_MS);
         Violation.unless(
@@ -124,6 +123,12 @@ public final class OldDisks implements Scenario {
         stage.letThrough(_ -> true);
         time.passMs(SERVING_MS);
         return saves.paths().getFirst();
+    }
+
+    private void giveOthersUp() {
+        current.forEach(gone ->
+                world.client().await(most::getFirst, "POST", "/v1/cluster/nodes/" + gone + "/start-without", ""));
+        time.passMs(SERVING_MS);
     }
 
     private List<MemoryDisk> copyWhileOthersAreOut() {
