@@ -186,6 +186,7 @@ class TroubledStoreTest extends ArchivedShop {
         trail("trailing");
         Runnable mend = store.cutOff(_ -> true);
         time.passMs(MINUTE_MS);
+        world.machines().forEach(Machine::startWithoutArchive);
         restartAll();
         time.passMs(30_000);
         assertThat(status().path("lag_ms").asLong()).isGreaterThan(85_000);
