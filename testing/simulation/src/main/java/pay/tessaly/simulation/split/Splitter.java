@@ -46,6 +46,13 @@ public final class Splitter implements Scenario {
             isAsking = true;
             wanted = count;
             world.client().insist("PUT", PATH, "{\"count\": " + count + '}', reply -> {
+                if (reply.text("code").equals("not_promoted")) {
+                    world.time().afterMs(500, () -> {
+                        isAsking = false;
+                        askFor(count);
+                    });
+                    return;
+                }
                 Violation.unless(reply.isSuccess(), "a split was refused: %s", reply);
                 isAsking = false;
             });
