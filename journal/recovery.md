@@ -80,8 +80,32 @@ It showed these mistakes in the first version:
 | The search stopped at the attempt that succeeded, and missed an earlier one that had failed late | Every attempt up to the last is read |
 | A void with another reason than the lost cluster's was rejected under its spoiled key, and took over a minute | Those keys are skipped. Doing so only in the command that reinstates it missed a void that is decided later, in 1 seed of 450 |
 
-What leaves no trace can't be recovered: [a pending payout](bugs/resume-pays-beside-pending-payout.md), [a leg's cancel](bugs/canceled-leg-is-captured-after-restore.md),
-[a rejected order](bugs/restore-charges-a-rejected-order.md) and [a cancel whose void never left](bugs/restore-completes-unvoided-cancel.md).
+What leaves no trace can't be recovered, such as [a cancel whose void never left](bugs/restore-completes-unvoided-cancel.md).
+
+## Refusing in both histories
+
+Up to 0.5, several bugs had a proof that two histories look the same to a restored cluster. Each proof ruled out going on rightly in both. None ruled out waiting in both, until somebody who knows supplies the fact.
+
+| What the cluster can't know | Who does | What waits |
+| --- | --- | --- |
+| Whether a request is new, or [repeats one that failed](bugs/restore-charges-a-rejected-order.md) | The client, by `Tpay-Era` | That request |
+| Whether [a leg was canceled](bugs/canceled-leg-is-captured-after-restore.md) | The shop, by confirming the checkout | Its captures |
+| What [a full refund](bugs/resent-empty-full-refund-pays-gift-card.md) took | The client, by sending its parts | That request |
+| [Pending payouts](bugs/resume-pays-beside-pending-payout.md), [later gateways](bugs/restore-misses-a-later-gateway.md) and [old nodes](bugs/take-over-from-copy-leaves-old-nodes-paying.md) | The operator, by `open-payouts` | New payouts |
+
+A header that marks a repeat had been rejected above, as unsafe by default. The era is the opposite mark, so a client that leaves it out moves nothing.
+
+| Also considered | Why not |
+| --- | --- |
+| Ask the operator's questions before the resume | Sales would wait for a provider's export. With the era, only payouts depend on the answers |
+| End the era at `--finish` | The bug would be back for anyone who finishes too early, which nothing can check |
+| Let the era stand for a hold's confirmation | A shipping job's first capture is truly new, and would still charge the canceled leg |
+| Number each seller's payouts in their references | A payout could leave only once the one before it shows, and older backups have no such numbers |
+| A call that lists pending operations | No existing adapter has it, so the operator's list is needed anyway |
+
+**The price:** after such a restore every client must send the header for good, each older hold of several legs needs one more call, and the operator has one more step.
+The Java client keeps a payment in the era of its first attempt, but only within its process. One that is restarted can't tell a repeat from a new order any more than the cluster can, so its program must save the era with the id.
+The load generator sends no era.
 
 ## Cursors
 

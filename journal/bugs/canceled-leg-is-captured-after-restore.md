@@ -10,7 +10,7 @@
 
 **Test.** The suite `restored-legs`; the planted bug `capture-before-resume`.
 
-**No fix is possible** if the cancel isn't sent again before the resume. The protocol has no call that releases one leg, so a leg that was canceled and one that still waits look the same
-in the backup and at the gateway. `UntracedTest.aLegWhoseCancelIsNotSentAgainIsNotCaptured` is expected to fail. Releases of pending funds leave no trace either, but there the error is a debt, and no money moves.
+**Until 0.6 it stayed** if the cancel wasn't sent again before the resume. The protocol has no call that releases one leg, so a leg that was canceled and one that still waits look the same
+in the backup and at the gateway. Now [neither is captured](../recovery.md#refusing-in-both-histories) until the shop confirms the checkout: `UntracedTest.aLegWhoseCancelIsNotSentAgainIsNotCaptured`. Releases of pending funds leave no trace either, but there the error is a debt, and no money moves.
 
 **With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. A cancel is answered only once it is stored: `TakeOverTest.aCanceledLegIsNotCaptured`.

@@ -1,6 +1,6 @@
 # resent-full-refund-lacks-a-part
 
-**Found by** a model-run test on real processes, which sent every request again after a restore from a backup. **Fixed,** but for one rare case of a funded leg, when no part at all reached the gateway.
+**Found by** a model-run test on real processes, which sent every request again after a restore from a backup. **Fixed.**
 
 **How it showed.** Two of a full refund's three parts had reached the gateway. Sent again unchanged, it got 409 `id_reused` and read 404. The third leg stayed unrefunded, and nothing listed it.
 
@@ -29,11 +29,11 @@ A second set of bits now names the parts without a call, and only those are judg
 
 **Cost.** Up to 17 characters in the terms of a part, if the full refund covers several legs, and up to 17 more if a part has no call.
 
-**Limits.** A missing part takes what its leg has left now. Parts that 0.4 made have no terms, so they keep the guess, or the 409 below the level of 0.5.
+**Since 0.6** the terms also have [the total](resent-full-refund-takes-more.md).
 
-**What stays.** If no part reached the gateway, there are no terms to read. With that funded leg alone, a full refund of 800 comes back as 200, and the rest stays refundable.
+**What stayed until 0.6.** If no part reached the gateway, there are no terms to read. With that funded leg alone, a full refund of 800 comes back as 200, and the rest stays refundable.
 The backup and the gateway's record are the same as for a full refund of 200 that came before the late failure and needed no call, so no rule gets both right.
-Refusing both would lose a refund that had succeeded, for the sake of one that was pending.
+Refusing both seemed to lose a refund that had succeeded. But its client has the parts in its first answer, and can send those, so both now get `parts_unknown`.
 
 **Test.** `ResentFullRefundTest`, from `takesNoLegThatWasCapturedLater` to `takesNothingOfALegThatAnUnsentRefundHadTaken`. `andBesideAPartThatTheGatewayShows` and `aPartThatNeverLeftIsNotTakenForOneWithoutACard` cover the second set of bits.
-`norIsOneOfAFullRefundThatLeftNoTrace` is expected to fail.
+`norIsOneOfAFullRefundThatLeftNoTrace` covers the last case.

@@ -12,7 +12,7 @@ When its client sent it again without that name, it was captured a second time a
 1. The backup of a cluster that has asked to add a gateway always asks.
 2. The first gateway gets 409 `backup_needed` until the latest backup is such a one. So the latest backup never overlooks a gateway.
 3. An older backup asks once a resent request names an unknown gateway. Money reaches an added gateway only through a request that names it, so a complete resending always brings the name.
-   An older backup that is resumed before anything is resent is a case of [resuming too early](../../docs/operating/backup.md#why-step-5-matters). So is a trailing archive that ends just before the first gateway was added.
+   Since 0.6, if it is resumed before anything is resent, [the era](../recovery.md#refusing-in-both-histories) refuses the repeats, and payouts wait for the names in any case.
 
 | Also considered | Why not |
 | --- | --- |
@@ -23,4 +23,4 @@ When its client sent it again without that name, it was captured a second time a
 **A closed account** blocked a restore for the opposite reason: it could never be searched, and silence doesn't tell a closed account from an outage. The operator now says so with the state `closed`, which is refused while the account answers.
 At first any silent gateway could be closed. A model-run review saw that an operator could thus pass over one in an outage, and pay its payouts again. During a restore, only one that the backup has as retired can now be closed.
 
-**Test.** `LaterGatewayTest`. Its `anOlderBackupThatIsResumedAtOnceMakesNothingTwice` is expected to fail: the gateways end with two captures and two payouts.
+**Test.** `LaterGatewayTest`. Its `anOlderBackupThatIsResumedAtOnceMakesNothingTwice` ended, before 0.6, with two captures and two payouts.

@@ -15,6 +15,7 @@ import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.restore.RestoreException;
 import pay.tessaly.cluster.store.Format;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -112,8 +113,8 @@ public final class RestoreCommand implements Callable<Integer> {
         if (takesOver || cluster != null) {
             throw CommandFailure.misuse("--take-over and --cluster are for an archive, and " + source + " is a backup");
         }
-        explainRecovery(
-                restore.into(folders), Instant.ofEpochMilli(restore.manifest().takenAtMs()));
+        Placement restored = restore.into(folders);
+        explainRecovery(restored, Instant.ofEpochMilli(RecoveryStage.backupAtMs(restored)));
     }
 
     private void explainRecovery(Placement placement, Instant asOf) {

@@ -3,6 +3,7 @@ package pay.tessaly.simulation.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,20 @@ class RejectedAfterRestoreTest {
 
         assertThat(shop.made(OperationType.REFUND)).hasSize(1);
         assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("pending");
+    }
+
+    @Test
+    void aRepeatOfOneThatTheSearchHidesIsNotSentAtAll() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
+        shop.refund("c", "a", 100);
+        restore(false);
+        shop.world.client().stayInEra();
+        var none = new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(StandardCharsets.UTF_8));
+        shop.world.gateway().intercept(request -> request.target().matches(".*reference=.*:r:.*") ? none : null);
+
+        assertThat(shop.refund("c", "a", 100).text("code")).isEqualTo("old_era");
     }
 
     @Test

@@ -136,6 +136,19 @@ class UntracedTest {
     }
 
     @Test
+    @ExpectedToFail(value = "lost-authorization-stays-on-the-card", withExceptions = AssertionError.class)
+    void aLostHoldThatNobodySendsAgainIsVoided() {
+        shop.backUp();
+        shop.order("c", Shop.MANUAL, "a");
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.call("DELETE", "/v1/restore", "");
+        shop.world.time().passMs(120_000);
+
+        assertThat(shop.made(OperationType.VOID)).hasSize(1);
+    }
+
+    @Test
     void aLostHoldIsTakenUpOnlyByAnOrderWithItsCard() {
         shop.backUp();
         shop.order("c", Shop.MANUAL, "a");
