@@ -18,6 +18,9 @@ final class CallQueue {
             Priority.ALL.stream().map(_ -> new ArrayDeque<Entry>()).toList();
     private int sinceLastPoll;
 
+    /** Transfers that have piled up are all overdue. They get only every other turn, or sales would wait for the whole pile. */
+    private boolean lastWasTransfer;
+
     void add(Priority priority, boolean goesFirst, Loop loop, Runnable send) {
         if (goesFirst) {
             queues.get(priority.ordinal()).addFirst(new Entry(priority, Long.MIN_VALUE, loop, send));
@@ -28,11 +31,13 @@ final class CallQueue {
 
     @Nullable
     Entry next(Predicate<Priority> mayLeave) {
-        Entry operation = earliest(Priority.OPERATIONS, mayLeave);
+        Entry ofSale = lastWasTransfer ? earliest(Priority.OPERATIONS, mayLeave.and(lane -> !lane.isTransfer())) : null;
+        Entry operation = ofSale != null ? ofSale : earliest(Priority.OPERATIONS, mayLeave);
         Entry poll = earliest(Priority.POLLS, mayLeave);
         Entry next = poll != null && (operation == null || sinceLastPoll >= CALLS_PER_POLL - 1) ? poll : operation;
         if (next != null) {
             sinceLastPoll = next.priority.isPoll() ? 0 : Math.min(CALLS_PER_POLL, sinceLastPoll + 1);
+            lastWasTransfer = next.priority.isPoll() ? lastWasTransfer : next.priority.isTransfer();
             queues.get(next.priority.ordinal()).remove();
         }
         return next;

@@ -252,6 +252,19 @@ public final class GatewayBudget {
         }
     }
 
+    /** Whether it has room for an accepted checkout that could wait at another gateway. Many come at once, so they start slowly. If so, it counts on it. */
+    public synchronized boolean takesOver(int calls, long nowMs) {
+        advance(nowMs);
+        double allowedS = DEADLINE_SHARE * FINAL_WITHIN_MS / 1000;
+        boolean hasRoom =
+                Math.min(room(Work.CHECKOUT, allowedS).calls, backlog.roomAtPace(Priority.AUTHORIZATION, allowedS / 2))
+                        > 0;
+        if (hasRoom) {
+            backlog.reserve(Priority.AUTHORIZATION, calls);
+        }
+        return hasRoom;
+    }
+
     /**
      * How many calls of work that can wait may be opened now, up to {@code wanted}, if each may go to any of these gateways. They are counted on
      * where such calls have lately gone, so that a gateway which gets none holds up no other.

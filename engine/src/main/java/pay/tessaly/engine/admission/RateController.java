@@ -6,6 +6,8 @@ package pay.tessaly.engine.admission;
  * <p>When too many are refused, it cuts the rate to just under what was taken, and then lets it grow ever faster. Since it governs all senders,
  * each cut is also a test. Refusals that go on under a rate that the gateway has just taken are strays, which no rate cures. So the limit
  * is lifted, and for a while that share of refusals doesn't count.
+ *
+ * <p>What a gateway takes while it fails, or comes back, is no capacity. Such a limit doubles whenever nothing is refused, until a cut confirms it.
  */
 final class RateController {
     /** A gateway that refuses everything is still asked this often. */
@@ -21,6 +23,12 @@ final class RateController {
 
     /** By then the owners that this one doesn't hear have cut their rates too. */
     private static final int VAIN_CUTS_ALONE = 5;
+
+    /** A gateway that refuses more than this may as well be failing as full. */
+    private static final double FAULT_SHARE = 0.5;
+
+    /** A cut confirms the one before if the gateway took no more than this many times as much. */
+    private static final double AGREEMENT = 1.25;
 
     private static final int SAMPLE_REQUESTS = 20;
     private static final long SAMPLE_MS = 400;
@@ -43,6 +51,9 @@ final class RateController {
     private double lastTakenPerS;
     private double lastShare;
     private boolean isDown;
+    private boolean isUnconfirmed;
+    private boolean hasDoubled;
+    private long takenSinceRefusal;
     private int vainCuts;
     private long sinceCutMs;
 
@@ -139,6 +150,8 @@ final class RateController {
 
     private void grow(Round round) {
         sinceCutMs += round.ms;
+        takenSinceRefusal = round.refused > 0 ? 0 : takenSinceRefusal + round.judged;
+        boolean isInUse = 2.0 * (round.taken + round.refused) >= perS * round.ms / 1000;
         if (sinceCutMs >= LIFT_MS || (isDown && perS > MAX_PER_S)) {
             lift();
         } else if (isDown) {
@@ -147,14 +160,25 @@ final class RateController {
             isSampling &= !isBack;
             perS *= isBack ? 2 : 1;
             capacityPerS = perS;
+        } else if (isUnconfirmed
+                && isInUse
+                && takenSinceRefusal >= Math.max(SAMPLE_REQUESTS, perS * SAMPLE_MS / 1000)) {
+            takenSinceRefusal = 0;
+            hasDoubled = true;
+            isSampling = false;
+            capacityPerS = Math.max(capacityPerS, perS);
+            perS *= 2;
         } else if (Double.isFinite(perS)) {
-            boolean isInUse = 2.0 * (round.taken + round.refused) >= perS * round.ms / 1000;
             perS *= isInUse ? StrictMath.exp(2.0 * sinceCutMs * round.ms / (GROWTH_MS * GROWTH_MS)) : 1;
         }
     }
 
     private void cut(boolean wasVain, double strayShare, boolean isOfMost) {
+        double beforePerS = lastTakenPerS;
         lastTakenPerS = Math.max(0, 1000 * taken / sampleMs);
+        boolean mayBeFailing = refused > FAULT_SHARE * judged;
+        isUnconfirmed = mayBeFailing || (isUnconfirmed && !(hasDoubled && lastTakenPerS < AGREEMENT * beforePerS));
+        hasDoubled = false;
         lastShare = refused / judged;
         vainCuts = wasVain ? vainCuts + 1 : 0;
         capacityPerS = wasVain ? capacityPerS : Math.max(MIN_PER_S, lastTakenPerS);
@@ -177,6 +201,6 @@ final class RateController {
 
     private void lift() {
         perS = capacityPerS = Double.POSITIVE_INFINITY;
-        isDown = false;
+        isDown = isUnconfirmed = false;
     }
 }

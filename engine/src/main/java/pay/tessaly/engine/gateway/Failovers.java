@@ -1,8 +1,10 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.engine.admission.Crowd;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.GatewayMoves;
@@ -26,8 +28,11 @@ public final class Failovers {
     private final CallDispatcher dispatcher;
     private final Gateways gateways;
 
-    /** The calls in doubt that are being moved, or never can be. */
+    /** The calls in doubt that are being moved, or can't be. */
     private Set<InFlightCall> decided = new HashSet<>();
+
+    /** The places of the gateways that are active, healthy and have had room so far in this pass. */
+    private final BitSet usable = new BitSet();
 
     private long nextPassMs = Long.MIN_VALUE;
 
@@ -43,7 +48,8 @@ public final class Failovers {
             return;
         }
         nextPassMs = nowMs + PASS_EVERY_MS;
-        if (gateways.roster().all().stream().noneMatch(entry -> isUsable(entry.place(), nowMs))) {
+        gateways.roster().all().forEach(entry -> usable.set(entry.place(), isWell(entry.place(), nowMs)));
+        if (usable.isEmpty()) {
             return;
         }
         Set<InFlightCall> before = decided;
@@ -52,7 +58,7 @@ public final class Failovers {
         for (InFlightCall call : dispatcher.openAuthorizations()) {
             if (before.contains(call)) {
                 decided.add(call);
-            } else if (left > 0 && isInDoubt(call, nowMs) && decide(call, nowMs)) {
+            } else if (left > 0 && !usable.isEmpty() && isInDoubt(call, nowMs) && decide(call, nowMs)) {
                 left--;
                 decided.add(call);
             }
@@ -73,11 +79,12 @@ public final class Failovers {
 
     /** Returns false if it must wait for another of its gateways to be usable. */
     private boolean decide(InFlightCall call, long nowMs) {
-        List<PaymentMethod> options = orchestrator.find(call.ref().owner()) instanceof Checkout checkout
-                ? GatewayMoves.optionsOf(checkout)
-                : List.of();
+        if (!(orchestrator.find(call.ref().owner()) instanceof Checkout checkout)) {
+            return true;
+        }
+        List<PaymentMethod> options = GatewayMoves.optionsOf(checkout);
         for (PaymentMethod next : options) {
-            if (isUsable(next.place(), nowMs)) {
+            if (takesOver(next.place(), checkout, nowMs)) {
                 dispatcher.leader().propose(new CheckoutCommand.FailOver(call.ref(), next.gateway()));
                 call.scheduler.failedOver();
                 return true;
@@ -86,7 +93,14 @@ public final class Failovers {
         return options.isEmpty();
     }
 
-    private boolean isUsable(int place, long nowMs) {
+    private boolean takesOver(int place, Checkout checkout, long nowMs) {
+        usable.set(
+                place,
+                usable.get(place) && gateways.at(place).budget().takesOver(1 + Crowd.capturesOf(checkout), nowMs));
+        return usable.get(place);
+    }
+
+    private boolean isWell(int place, long nowMs) {
         return gateways.roster().isActive(place) && gateways.at(place).health().isHealthy(nowMs);
     }
 }

@@ -151,6 +151,28 @@ class RatekeeperTest {
         assertThat(report(6, 1).whole().perS()).isGreaterThan(30);
     }
 
+    @ParameterizedTest
+    @CsvSource({"120, 15, 0.5", "600, 15, 0.5", "120, 15, 0.8", "120, 0, 0.9"})
+    void aGatewayThatComesBackGraduallyIsSoonUsedInFull(int demand, int downS, double refusedShare) {
+        refusedComeBack = false;
+        for (int i = 0; i < 100; i++) {
+            start();
+            run(demand, 1e9, 1, downS);
+            run(demand, 1e9, refusedShare, 3);
+            run(demand, 1e9, 0, 8);
+            assertThat(lease.whole().perS()).isGreaterThanOrEqualTo(demand);
+        }
+    }
+
+    @Test
+    void aRealLimitStandsAfterAnOutage() {
+        run(400, 0, 0, 15);
+        run(400, 100, 0, 20);
+        Result settled = run(400, 100, 0, 60);
+        assertThat(settled.acceptedPerS()).isGreaterThan(90);
+        assertThat(settled.refusedShare()).isLessThan(0.05);
+    }
+
     private Lease report(int sent, int refused) {
         CallCounts counts = new CallCounts();
         counts.add(Count.SENT, Priority.CAPTURE, sent);
