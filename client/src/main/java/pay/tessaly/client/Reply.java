@@ -45,15 +45,24 @@ public record Reply(int status, String text, HttpHeaders headers) {
 
     /** The cause of an error, in words. */
     public String detail() {
-        return json().path("detail").asString("status " + status);
+        return isForeign()
+                ? "an answer with status " + status + " didn't come from a node; check the URL and any proxy"
+                : json().path("detail").asString("status " + status);
     }
 
     public boolean isSuccess() {
-        return status / 100 == 2;
+        return status / 100 == 2 && !isForeign();
+    }
+
+    /** Whether it would pass for "done" or "there is none", but has no body that a node gives, like a proxy's maintenance page. */
+    public boolean isForeign() {
+        return status / 100 == 2
+                ? !header("content-type").startsWith("text/csv") && !json().isObject()
+                : status == 404 && code().isEmpty();
     }
 
     public boolean isRetriable() {
-        return status == 408 || status == 429 || status >= 500;
+        return status == 408 || status == 429 || status >= 500 || isForeign();
     }
 
     /** Empty if there is none. */

@@ -64,6 +64,19 @@ class TessalyTest {
     }
 
     @Test
+    void aProxysPageIsNoAnswer() throws Exception {
+        start(
+                QUICK,
+                reply(200, "<h1>Back soon</h1>"),
+                reply(200, "0"),
+                reply(404, "no backend"),
+                checkout(200, "completed"));
+
+        assertThat(create(Wait.NONE).status()).isEqualTo(Checkout.Status.COMPLETED);
+        assertThat(nodes.seen).hasSize(4);
+    }
+
+    @Test
     void aCallMayWaitForEver() throws Exception {
         Duration forever = ChronoUnit.FOREVER.getDuration();
         start(QUICK.withDeadline(forever), checkout(202, "pending"), checkout(200, "completed"));

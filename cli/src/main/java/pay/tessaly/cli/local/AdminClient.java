@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import pay.tessaly.client.NodeUrls;
+import pay.tessaly.client.Reply;
 import pay.tessaly.http.Trust;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -94,7 +95,10 @@ public final class AdminClient {
         try {
             HttpResponse<String> response =
                     http().send(request.uri(NodeUrls.toCall(base + path)).build(), BodyHandlers.ofString());
-            return new Answer(response.statusCode(), response.body(), response.headers());
+            var reply = new Reply(response.statusCode(), response.body(), response.headers());
+            return path.startsWith("/v1/") && reply.isForeign()
+                    ? new Answer(0, reply.detail())
+                    : new Answer(reply.status(), reply.text(), reply.headers());
         } catch (IOException e) {
             if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
                     .anyMatch(CertificateException.class::isInstance)) {
