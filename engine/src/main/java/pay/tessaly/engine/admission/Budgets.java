@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -38,6 +39,7 @@ public final class Budgets implements Topic<CallCounts> {
     private final ScatterGather tree;
     private final String self;
     private final IntFunction<Lease> declared;
+    private final AtomicLong openCalls = new AtomicLong();
     private final Map<Integer, Rounds> byPlace = new ConcurrentHashMap<>();
 
     /** @param declared by a gateway's place. Any reactor may call it */
@@ -68,7 +70,8 @@ public final class Budgets implements Topic<CallCounts> {
 
         Rounds(int place) {
             this.place = place;
-            budget = new GatewayBudget(() -> declared.apply(place), () -> loop.execute(this::standSoon), loop.nowMs());
+            budget = new GatewayBudget(
+                    () -> declared.apply(place), () -> loop.execute(this::standSoon), openCalls, loop.nowMs());
         }
 
         void standSoon() {

@@ -18,8 +18,11 @@ public final class GatewayBudget {
     /** The part of its deadline that work may spend in the queue. The rest is for the gateway, retries and a failover. */
     private static final double DEADLINE_SHARE = 0.25;
 
-    /** Bounds the node's memory. Payouts, which a bank may keep for days, stop at half of it, and all but checkouts at three quarters. */
-    private static final int MAX_OPEN_CALLS = 250_000;
+    /** Bounds the node's memory. A gateway gets five sixths of what the others leave of it, so no sick one takes all. */
+    private static final int MAX_OPEN_CALLS = 300_000;
+
+    /** Payouts, which a bank may keep for days, stop at half of that, and all but checkouts at three quarters. */
+    private static final double OPEN_SHARE = 5.0 / 6;
 
     /** What a lane may have open, however few it takes. */
     private static final int MIN_OPEN_CALLS = 4;
@@ -40,6 +43,7 @@ public final class GatewayBudget {
 
     private final Supplier<Lease> declared;
     private final Runnable findOwner;
+    private final AtomicLong openOnNode;
     private final GatewayBacklog backlog = new GatewayBacklog();
     private final CallQueue queue = new CallQueue();
     private final Crowd crowd = new Crowd();
@@ -68,7 +72,8 @@ public final class GatewayBudget {
     private volatile boolean strained;
 
     /** @param findOwner is called on any reactor, for as long as the budget needs an owner and has none */
-    public GatewayBudget(Supplier<Lease> declared, Runnable findOwner, long nowMs) {
+    public GatewayBudget(Supplier<Lease> declared, Runnable findOwner, AtomicLong openOnNode, long nowMs) {
+        this.openOnNode = openOnNode;
         this.declared = declared;
         this.findOwner = findOwner;
         updatedMs = nowMs;
@@ -125,7 +130,9 @@ public final class GatewayBudget {
     /** Takes what one reactor has counted. */
     public synchronized void report(CallCounts counts, long nowMs) {
         advance(nowMs);
+        long openBefore = backlog.open();
         backlog.add(counts);
+        openOnNode.addAndGet(backlog.open() - openBefore);
         unreported.add(counts);
         Priority.ALL.forEach(lane -> spend(lane, counts.get(Count.OUT_OF_TURN, lane)));
         publish();
@@ -196,7 +203,11 @@ public final class GatewayBudget {
         strained = Double.isFinite(capacityPerS(Work.SHOPPER))
                 || isSlow(Priority.AUTHORIZATION)
                 || backlog.hasOverdueCalls()
-                || backlog.open() >= MAX_OPEN_CALLS;
+                || backlog.open() >= mostOpenCalls();
+    }
+
+    private double mostOpenCalls() {
+        return OPEN_SHARE * (MAX_OPEN_CALLS - openOnNode.get() + backlog.open());
     }
 
     /** A node keeps its last share while it hears no owner, for as long as an owner would have kept the limit. */
@@ -317,7 +328,7 @@ public final class GatewayBudget {
         int quarters = lane == Priority.AUTHORIZATION ? 4 : lane == Priority.PAYOUT ? 2 : 3;
         // A pace that was only seen counts for half: other nodes may be counting on it too, and it may fall.
         double ofLane = Math.max(MIN_OPEN_CALLS, lease.of(lane).capacityPerS() * (backlog.latencyS() + allowedS / 2));
-        return new Room(MAX_OPEN_CALLS / 4.0 * quarters - backlog.open(), "too many calls to the card gateway are open")
+        return new Room(mostOpenCalls() / 4 * quarters - backlog.open(), "too many calls to the card gateway are open")
                 .atMost(capacityPerS() * allowedS - queuedFrom(Priority.CAPTURE, lane), Room.AT_RATE_LIMIT)
                 .atMost(
                         isSlow(lane) ? ofLane - inCluster(Count.OPEN, lane) : Double.POSITIVE_INFINITY,

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,7 +20,8 @@ class GatewayBudgetTest {
 
     private final SteppedLoop loop = new SteppedLoop();
     private Lease declared = Lease.declared(0, 0, 0, 1);
-    private final GatewayBudget budget = new GatewayBudget(() -> declared, () -> {}, -1);
+    private final AtomicLong openOnNode = new AtomicLong();
+    private final GatewayBudget budget = new GatewayBudget(() -> declared, () -> {}, openOnNode, -1);
     private final Ratekeeper keeper = new Ratekeeper(declared, declared);
     private final List<GatewayBudget> payers = new ArrayList<>(List.of(budget));
     private Lease nextLease = declared;
@@ -70,6 +74,31 @@ class GatewayBudgetTest {
         assertThat(capturesTaken(8000)).isEqualTo(30);
         assertThat(30 + capturesTaken(TIMEOUT_MS)).isEqualTo(225);
         assertThat(ask(Work.CHECKOUT)).isNull();
+    }
+
+    @Test
+    void aPileOfOverduePayoutsLeavesEveryOtherTurnToCheckouts() {
+        CallQueue queue = new CallQueue();
+        for (Priority lane : List.of(Priority.PAYOUT, Priority.AUTHORIZATION)) {
+            IntStream.range(0, 100).forEach(_ -> queue.add(lane, false, loop, () -> {}));
+            loop.nowMs += 60_000;
+        }
+        assertThat(Stream.generate(() -> queue.next(_ -> true).priority()).limit(20))
+                .filteredOn(Priority::isOfSale)
+                .hasSize(10);
+    }
+
+    @Test
+    void theOpenCallsOfAllGatewaysAreBoundedTogether() {
+        var other = new GatewayBudget(() -> declared, () -> {}, openOnNode, -1);
+        open(250_000, Priority.AUTHORIZATION, State.WAITING);
+        assertThat(ask(Work.CHECKOUT)).contains("too many calls");
+        assertThat(other.admit(Work.CHECKOUT, 1, TIMEOUT_MS, loop.nowMs)).isNull();
+
+        CallCounts counts = new CallCounts();
+        counts.add(State.WAITING, Priority.AUTHORIZATION, 42_000);
+        other.report(counts, loop.nowMs);
+        assertThat(other.admit(Work.CHECKOUT, 1, TIMEOUT_MS, loop.nowMs)).contains("too many calls");
     }
 
     @Test
@@ -149,9 +178,9 @@ class GatewayBudgetTest {
     @Test
     void aRunIsNotStalledByGatewaysThatGetNoneOfItsPayouts() {
         runFor(130, 10);
-        payers.add(new GatewayBudget(() -> declared, () -> {}, loop.nowMs));
+        payers.add(new GatewayBudget(() -> declared, () -> {}, openOnNode, loop.nowMs));
         runFor(130, 10);
-        payers.add(new GatewayBudget(() -> declared, () -> {}, loop.nowMs));
+        payers.add(new GatewayBudget(() -> declared, () -> {}, openOnNode, loop.nowMs));
         runFor(15_000, 20);
 
         assertThat(runFor(1000, 20))

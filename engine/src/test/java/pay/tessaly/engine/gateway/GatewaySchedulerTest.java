@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -109,7 +110,8 @@ class GatewaySchedulerTest {
     }
 
     private final SteppedLoop loop = new SteppedLoop();
-    private final List<GatewayBudget> budgets = Stream.generate(() -> new GatewayBudget(() -> UNDECLARED, () -> {}, 0))
+    private final List<GatewayBudget> budgets = Stream.generate(
+                    () -> new GatewayBudget(() -> UNDECLARED, () -> {}, new AtomicLong(), 0))
             .limit(2)
             .toList();
     private boolean hasLease = true;
