@@ -24,8 +24,8 @@ final class RateController {
     /** By then the owners that this one doesn't hear have cut their rates too. */
     private static final int VAIN_CUTS_ALONE = 5;
 
-    /** A gateway that refuses more than this may as well be failing as full. */
-    private static final double FAULT_SHARE = 0.5;
+    /** Overload doesn't make a gateway take this many times fewer than it lately has. A fault does. */
+    private static final double COLLAPSE = 2.5;
 
     /** A cut confirms the one before if the gateway took no more than this many times as much. */
     private static final double AGREEMENT = 1.25;
@@ -46,6 +46,7 @@ final class RateController {
     private static final double MAX_PER_S = 1e6;
 
     private final double leastAmongStraysPerS;
+    private final DecayingRate takenLately = new DecayingRate(5000);
     private double perS;
     private double capacityPerS;
     private double lastTakenPerS;
@@ -101,6 +102,8 @@ final class RateController {
 
     void observe(Round round) {
         boolean showsCut = sinceCutMs > round.lagMs;
+        takenLately.pass(round.ms);
+        takenLately.add((double) round.taken);
         grow(round);
         sinceStraysMs += round.ms;
         if (sinceStraysMs >= STRAYS_FOR_MS) {
@@ -176,7 +179,7 @@ final class RateController {
     private void cut(boolean wasVain, double strayShare, boolean isOfMost) {
         double beforePerS = lastTakenPerS;
         lastTakenPerS = Math.max(0, 1000 * taken / sampleMs);
-        boolean mayBeFailing = refused > FAULT_SHARE * judged;
+        boolean mayBeFailing = isDown || COLLAPSE * lastTakenPerS < takenLately.perS();
         isUnconfirmed = mayBeFailing || (isUnconfirmed && !(hasDoubled && lastTakenPerS < AGREEMENT * beforePerS));
         hasDoubled = false;
         lastShare = refused / judged;

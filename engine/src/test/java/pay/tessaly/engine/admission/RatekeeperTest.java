@@ -157,6 +157,7 @@ class RatekeeperTest {
         refusedComeBack = false;
         for (int i = 0; i < 100; i++) {
             start();
+            run(demand, 1e9, 0, 15);
             run(demand, 1e9, 1, downS);
             run(demand, 1e9, refusedShare, 3);
             run(demand, 1e9, 0, 8);
