@@ -7,6 +7,7 @@
 **Cause.** Each HTTP client allowed itself 4,096 connections, for each event loop and server. Clients of the API had half of the limit, and unproven peers 2,048 more. Nothing limited the sum, and the log's next file couldn't be opened.
 
 **Fix.** `OpenFiles` is the process's one budget, and every HTTP connection draws on it where it is dialled or accepted. A destination may hold only as many files as stay free, so no number of sick ones takes all. Unproven peers get a sixteenth of the limit. A node with too low a limit refuses to start.
+The bound on open calls, which protects the heap, had the same flaw: it was for each gateway. Gateways now share one.
 
 | Considered | Verdict |
 | --- | --- |
@@ -16,4 +17,4 @@
 
 **Cost.** Under a low limit, an HTTP/1.1 gateway gets fewer calls at once, and clients get fewer connections: each at most half of what is spare.
 
-**Test.** `OpenFilesTest`.
+**Test.** `OpenFilesTest`, and `GatewayBudgetTest.theOpenCallsOfAllGatewaysAreBoundedTogether`.

@@ -81,6 +81,9 @@ export async function request(method, path, body) {
     }
     throw new Problem(response.status, problem.detail ?? `the answer had the status ${response.status}`, problem.code);
   }
+  if (!/^(application\/json|text\/csv)/.test(response.headers.get("content-type") ?? "")) {
+    throw new Problem(0, "the answer didn't come from a node");
+  }
   return response;
 }
 

@@ -347,6 +347,11 @@ final class Matching {
             return reportOnceScanned(straggler, ref, endedLeg);
         }
         if (books.isOpen(sagaKey)) {
+            if (straggleAfterMs > 0
+                    && books instanceof CheckoutBooks checkouts
+                    && checkouts.waitsWithout(ref, movement.id())) {
+                return report(straggler, ref, List.of());
+            }
             onOpenSaga.accept(ref);
             if (isDueForTick(straggler) && books instanceof CheckoutBooks checkouts) {
                 tick(straggler, sagaKey, action -> {

@@ -162,6 +162,14 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         return clean ? 0 : 1;
     }
 
+    /** A checkout that only waits for its shop or shopper, as it may for days, has posted all that it has moved. */
+    private static boolean isInFlight(JsonNode saga) {
+        return saga.has("hold_expires_at")
+                ? saga.path("legs").findValuesAsString("status").contains("capturing")
+                : Set.of("pending", "authorized", "compensating")
+                        .contains(saga.path("status").asString(""));
+    }
+
     /** Waits until all that happened before the command began has been looked at. */
     private ObjectNode awaitPresent() throws InterruptedException {
         long startNs = System.nanoTime();
@@ -204,8 +212,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             entries.step();
         };
         for (Map.Entry<String, String> saga : check.unpostedSagas().entrySet()) {
-            if (Set.of("pending", "requires_action", "authorized", "compensating")
-                    .contains(remote.find(saga.getValue()).path("status").asString(""))) {
+            if (isInFlight(remote.find(saga.getValue()))) {
                 check.excuse(saga.getKey());
             }
         }

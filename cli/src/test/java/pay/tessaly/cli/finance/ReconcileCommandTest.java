@@ -41,6 +41,22 @@ class ReconcileCommandTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"capturing, 0", "captured, 1", "pending, 1"})
+    void aWaitingCheckoutExcusesARowOnlyWhileALegIsBeingCaptured(String leg, int differences)
+            throws IOException, InterruptedException {
+        try (StubNode node = new StubNode(exchange -> StubNode.answer(exchange, 200, """
+                {"more": false, "status": "authorized", "hold_expires_at": "2027-03-01T00:00:00Z", "legs": [{"status": "%s"}]}""".formatted(leg)));
+                Spool spool = new Spool(0)) {
+            spool.add(new SettlementFile.Row(2, "op", "capture", "t:c:order:s:1", "USD", 100));
+
+            assertThat(new ReconcileCommand()
+                            .compare(spool, new Remote(new Connection(List.of(node.url()), "key", Retries.DEFAULT)))
+                            .path("differences"))
+                    .hasSize(differences);
+        }
+    }
+
     /** The row's break was resolved in April. */
     @ParameterizedTest
     @CsvSource({

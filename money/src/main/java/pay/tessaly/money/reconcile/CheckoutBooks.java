@@ -126,6 +126,18 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
                 : checkout.steps().capture(leg);
     }
 
+    /** Whether the checkout only waits for its shop or shopper, as it may for days, and this step neither has the operation nor is open. */
+    public boolean waitsWithout(OperationRef ref, String operation) {
+        if (ref.kind() == OperationRef.Kind.REFUND
+                || !(shard.find(ref.owner()) instanceof Checkout checkout)
+                || !(checkout.awaitsCaptureRequest() || checkout.awaitsShopper())
+                || shard.restoration().doubts(checkout)) {
+            return false;
+        }
+        Step step = stepOf(ref);
+        return step == null || !(step.isOpen() || step.operation().equals(operation));
+    }
+
     @Override
     public String sellerOf(OperationRef parent) {
         return parent.kind() != OperationRef.Kind.REFUND

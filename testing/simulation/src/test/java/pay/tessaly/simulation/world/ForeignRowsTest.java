@@ -1,0 +1,74 @@
+package pay.tessaly.simulation.world;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.engine.gateway.GatewayProfile;
+
+/** The feed has a row under one of the cluster's references that no call explains. */
+class ForeignRowsTest extends DoubtWorld {
+    @ParameterizedTest
+    @ValueSource(strings = {"a:order::1", "c:order:b:1", "c:order:nobody:1", "x:order:a:1"})
+    void aCheckoutThatWaitsForItsShopHidesNone(String reference) {
+        world.client().await("PUT", CHECKOUT + "?wait=5&until=authorized", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "manual", "legs": [
+                 {"seller": "a", "amount": 1000}, {"seller": "b", "amount": 500}]}""");
+        world.client().await("POST", CHECKOUT + "/legs/a/capture?wait=5", "{\"id\": \"parcel\"}");
+        time.passMs(20_000);
+        assertThat(breaks()).isEmpty();
+
+        addRow("outside,capture,%s:%s,hold,USD,500,2027-01-07T09:30:00Z"
+                .formatted(world.placement().orElseThrow().clusterName(), reference));
+
+        assertThat(breaks()).containsExactly("missing_in_ledger");
+    }
+
+    @Test
+    @ExpectedToFail(value = "settled-row-of-declined-payment-vanishes", withExceptions = AssertionError.class)
+    void aPayoutThatWasAnsweredAsDeclinedAndYetSettledIsABreak() {
+        declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.FAILURE_ROWS)));
+        world.gateway()
+                .rewriteAnswers((request, answer) -> isWrite(request)
+                        ? json(200, new String(answer.body(), UTF_8).replace("succeeded", "declined"))
+                        : answer);
+        payOut();
+        time.passMs(60_000);
+        Violation.unless(status(PAYOUT).equals("failed"), "the payout wasn't declined");
+
+        assertThat(breaks()).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "doubled-failure-row-opens-no-break", withExceptions = AssertionError.class)
+    void aFailuresSecondRowIsABreak() {
+        world.gateway()
+                .control(
+                        "POST",
+                        "/sim/failures",
+                        "{\"operation\": \"%s\"}"
+                                .formatted(
+                                        world.gateway().operations().getLast().id()));
+        String row = world.gateway().settlements().lines().toList().getLast();
+        Violation.unless(row.contains("capture_failure"), "the feed lacks the failure");
+
+        addRow(row.substring(row.indexOf(',') + 1));
+
+        assertThat(breaks()).containsExactly("duplicate");
+    }
+
+    private void addRow(String afterSeq) {
+        String feed = world.gateway().settlements();
+        world.gateway().intercept(request -> pageOf(feed + feed.lines().count() + ',' + afterSeq + '\n', request));
+        time.passMs(30_000);
+    }
+
+    private List<String> breaks() {
+        return world.client().get("/v1/reconciliation/breaks?status=all").findValuesAsString("cause");
+    }
+}
