@@ -9,6 +9,8 @@
 **Fix.** A record may have 256 KiB. An order has at most about 48 KB, and its 102 operations add 85 KB if every character of their ids takes three bytes. Refusing such orders would have been simpler, but would have left a shard that has already committed one halted.
 The fix waits for no feature level: a replica of 0.5 halts at such a record, as it always did, and goes on once its node is upgraded.
 
+A page of events now also ends at 2 MiB for each shard, since a thousand such orders would be more than a shard may answer.
+
 **Cost.** The search for the start of a damaged record reads 320 KiB at a time, where it read 128.
 
-**Tests.** `LargestOrderTest`, and `HistoryTest.theLargestRecordIsReadInEveryWay`.
+**Tests.** `LargestOrderTest`, `LargeEventsTest`, and `HistoryTest.theLargestRecordIsReadInEveryWay`.

@@ -20,6 +20,9 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
     /** A ledger shard's history is mostly entries, and passing these takes a millisecond or two. */
     private static final int MAX_RECORDS = 20_000;
 
+    /** A full page of the largest checkouts would be more than a shard may answer. */
+    private static final int MAX_BYTES = 2 << 20;
+
     /** A scan that meets an evicted record starts again once that is fetched. Further on it ends its page instead, as the cache is small. */
     private static final int MAX_RESCANNED_BYTES = 512 << 10;
 
@@ -47,6 +50,7 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
         List<Event> events = new ArrayList<>();
         long[] next = {history.end()};
         int[] left = {MAX_RECORDS};
+        int[] bytes = {0};
         boolean valid = history.scan(span.from(), item -> {
             Event event;
             try {
@@ -59,12 +63,15 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
                 next[0] = item.position();
                 return false;
             }
-            if (left[0]-- == 0 || item.position() >= span.until() || (event != null && events.size() == limit)) {
+            if (left[0]-- == 0
+                    || item.position() >= span.until()
+                    || (event != null && (events.size() == limit || bytes[0] >= MAX_BYTES))) {
                 next[0] = item.position();
                 return false;
             }
             if (event != null) {
                 events.add(event);
+                bytes[0] += event.value().length;
                 positions.accept(item.position());
             }
             return true;

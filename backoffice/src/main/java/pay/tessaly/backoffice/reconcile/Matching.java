@@ -503,34 +503,10 @@ final class Matching {
             return false;
         }
         Settlements.Row row = straggler.row;
-        Movement movement = row.movement();
-        String checkout = ref == null || ref.kind() == OperationRef.Kind.PAYOUT ? "" : ref.owner();
-        String seller = switch (ref == null ? OperationRef.Kind.VOID : ref.kind()) {
-            case CAPTURE, REVERSAL -> requireNonNull(ref).part();
-            case PAYOUT -> requireNonNull(ref).owner();
-            case REFUND -> own.isEmpty() ? "" : own.getFirst().seller();
-            case AUTHORIZATION, VOID -> "";
-        };
-        Difference.Cause cause =
-                movement.type().isUnknown() ? Difference.Cause.UNKNOWN_ROW : Difference.Cause.MISSING_IN_LEDGER;
-        if (!movement.type().isLateFact()
-                && LateFact.find(history, OperationName.of(ref, movement.id()), books.shard()) != null) {
-            // Its failure is booked, so the shard knows the operation even if its saga no longer has it.
-            cause = Difference.Cause.DUPLICATE;
-        }
-        Movement other = null;
-        for (Booked booked : own) {
-            Movement candidate = booked.movement();
-            if (candidate.id().equals(movement.id()) && takeRecord(candidate, keys.gatewayOf(row))) {
-                cause = Difference.Cause.between(movement, candidate);
-                other = candidate;
-                break;
-            }
-            if (candidate.type() == movement.type() && booked.seller().equals(seller)) {
-                cause = Difference.Cause.DUPLICATE;
-            }
-        }
-        found.add(new Difference(cause, movement, other, row.reference(), checkout, seller, row.gateway()));
+        boolean hasFailed = !row.movement().type().isLateFact()
+                && LateFact.find(history, OperationName.of(ref, row.movement().id()), books.shard()) != null;
+        found.add(UnmatchedRow.differenceOf(
+                row, ref, hasFailed, own, waiting -> takeRecord(waiting, keys.gatewayOf(row))));
         return true;
     }
 
