@@ -1,6 +1,7 @@
 package pay.tessaly.engine.recovery;
 
 import java.util.Map;
+import java.util.TreeMap;
 import pay.tessaly.cluster.placement.Placement;
 
 /**
@@ -55,7 +56,11 @@ public enum RecoveryStage {
 
     /** The settings with which a cluster that takes this one's place, and has lost nothing, goes on where it was. */
     public static Map<String, String> carriedOver(Placement old, long newClusterId) {
-        return hasOutwaited(old) ? Map.of(OUTWAITED, Long.toString(newClusterId)) : Map.of();
+        Map<String, String> settings = new TreeMap<>(RestoredRelease.afterRestoreOf(old));
+        if (hasOutwaited(old)) {
+            settings.put(OUTWAITED, Long.toString(newClusterId));
+        }
+        return settings;
     }
 
     public static boolean isOwnPause(Map<String, String> settings, String name) {

@@ -3,6 +3,7 @@ package pay.tessaly.engine.recovery;
 import java.util.Map;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.StandbySetting;
 
 /** Which release's rules the lost cluster took requests by. */
 public final class RestoredRelease {
@@ -12,7 +13,7 @@ public final class RestoredRelease {
 
     /** A cluster whose own restore wasn't finished may lack the requests of a still earlier one. */
     public static Map<String, String> afterRestoreOf(Placement old) {
-        return RecoveryStage.of(old) == RecoveryStage.LIVE
+        return RecoveryStage.of(old) == RecoveryStage.LIVE && !StandbySetting.isOn(old)
                 ? Map.of(SETTING, old.featureLevel().name())
                 : Map.of();
     }

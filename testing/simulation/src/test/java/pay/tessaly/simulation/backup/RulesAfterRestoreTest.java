@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 
@@ -24,6 +27,27 @@ class RulesAfterRestoreTest {
 
         assertThat(shop.payable("a")).isEqualTo(1000);
         assertThat(shop.call("PUT", "/v1/checkouts/new", ORDER).status()).isEqualTo(422);
+    }
+
+    @Test
+    void alsoIfOnlyThePromotionFindsThatItsArchiveLacksIt() {
+        Shop shop = new Shop(FeatureLevel.V0_5);
+        Enabling.atOnce(shop.world);
+        shop.world.time().passMs(5000);
+        var earlier = new TreeMap<>(shop.world.store().objects());
+        shop.sell("c", "a");
+        shop.world.machines().forEach(Machine::destroy);
+        shop.world.time().passMs(5000);
+        shop.world.store().objects().clear();
+        shop.world.store().objects().putAll(earlier);
+        var operator = new ArchiveOperator(shop.world);
+        List<Machine> restored = operator.start(operator.takeOver(() -> {}), 3);
+        restored.forEach(Machine::kill);
+        restored.forEach(Machine::upgrade);
+        restored.forEach(Machine::start);
+
+        assertThat(operator.tryToPromote().text("stage")).isEqualTo("replaying");
+        assertThat(shop.call("PUT", "/v1/checkouts/c", ORDER).isSuccess()).isTrue();
     }
 
     @Test
