@@ -21,6 +21,7 @@ A leader that is stuck on its own disk still steps down. A pause between the bac
 | Syncs of 1,200 ms, 150 seeds: the share of 50 s with a lease | 92% to 100% |
 | Syncs of 800 ms, 299 seeds: three tries began no backup | 2 |
 
-**What is left.** In those two seeds one shard had no leader at that moment, and the three tries came within 6 ms. That wasn't traced. The likely cause is a leader whose own sync ended most of a sync after its followers', which looks like a stuck disk.
+**The last seeds.** In those, the three tries came within 6 ms. We guessed at a leader whose own sync ended late, and allowed it three times as long, which changed none of 434 seeds. In all 7 that failed, the directory was between two leaders, which takes 1.6 s or more on such disks.
+A backup now waits up to 2 s for leaders, and none of those seeds fails. A new leader whose election happened to be quick can still step down before its first commit, since it asks for no renewal until then.
 
 **Test.** `SlowCommitsTest` keeps the old limits over 31 seeds. The suite `false-alarms` counts the elections, and finds the planted bug `slow-followers-depose`.

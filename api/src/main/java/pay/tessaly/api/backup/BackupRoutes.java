@@ -31,21 +31,35 @@ import pay.tessaly.engine.shard.ShardKinds;
 public final class BackupRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(BackupRoutes.class);
 
+    private static final long ELECTION_MS = 2000;
+    private static final long LOOK_EVERY_MS = 100;
+
     public static final List<Route> ALL = List.of(
-            new Route("POST", "/v1/backup", Route.Access.ADMIN, BackupRoutes::cut),
+            new Route("POST", "/v1/backup", Route.Access.ADMIN, exchange -> cutOnceLed(exchange, ELECTION_MS)),
             new Route("PUT", "/v1/backup/last", Route.Access.ADMIN, BackupRoutes::noteLast),
             new Route("GET", "/v1/backup/{shard}/image", Route.Access.ADMIN, BackupRoutes::image),
             new Route("GET", "/v1/backup/{shard}/history", Route.Access.ADMIN, BackupRoutes::history));
 
     private BackupRoutes() {}
 
+    /** On slow disks even a hand-over leaves a shard without a leader for seconds. */
+    private static void cutOnceLed(Exchange exchange, long patienceMs) {
+        if (exchange.placement().workingShards().stream()
+                .allMatch(shard -> exchange.reactor().view().liveLeader(shard.id()) != Shard.NO_REPLICA_ID)) {
+            cut(exchange);
+        } else if (patienceMs > 0) {
+            exchange.reactor()
+                    .loop()
+                    .schedule(
+                            LOOK_EVERY_MS, () -> exchange.run(() -> cutOnceLed(exchange, patienceMs - LOOK_EVERY_MS)));
+        } else {
+            throw Problem.unavailable("a shard has no leader");
+        }
+    }
+
     /** See {@link BackupBarrier} and {@link CutOrder}. */
     private static void cut(Exchange exchange) {
         Placement placement = exchange.placement();
-        if (placement.workingShards().stream()
-                .anyMatch(shard -> exchange.reactor().view().liveLeader(shard.id()) == Shard.NO_REPLICA_ID)) {
-            throw Problem.unavailable("a shard has no leader");
-        }
 
         long id = exchange.reactor().loop().random().nextLong(Long.MAX_VALUE);
         Manifest manifest = new Manifest(exchange.reactor().loop().wallMs(), placement, new ArrayList<>());

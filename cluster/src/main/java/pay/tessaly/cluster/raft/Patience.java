@@ -24,7 +24,7 @@ final class Patience {
     private long proposedMs;
     private long committedMs = Long.MIN_VALUE;
     private long commitTookMs;
-    private boolean hasCommitted;
+    private long allowedForOldestMs;
     private boolean renewing;
 
     Patience(Loop loop, LongConsumer vouchForHeardWithinMs) {
@@ -33,15 +33,17 @@ final class Patience {
     }
 
     void onElected(long tookMs) {
-        hasCommitted = false;
+
         extraMs = tookMs > SLOW_ELECTION_MS ? Math.min(2 * tookMs, MAX_EXTRA_MS) : 0;
+        allowedForOldestMs = extraMs;
         onProposed();
         renewLater();
     }
 
     /** A majority has just answered, and has yet to sync the oldest entry that is uncommitted. */
     void onFollowersSlow() {
-        extraMs = Math.clamp(2 * (loop.nowMs() - Math.max(proposedMs, committedMs)), extraMs, MAX_EXTRA_MS);
+        allowedForOldestMs = 2 * (loop.nowMs() - Math.max(proposedMs, committedMs));
+        extraMs = Math.clamp(allowedForOldestMs, extraMs, MAX_EXTRA_MS);
         renewLater();
     }
 
@@ -50,7 +52,7 @@ final class Patience {
     }
 
     void onCommit() {
-        hasCommitted = true;
+        allowedForOldestMs = 0;
         commitTookMs = loop.nowMs() - Math.max(proposedMs, committedMs);
         committedMs = loop.nowMs();
         if (extraMs > 0 && loop.nowMs() - proposedMs < QUICK_COMMIT_MS) {
@@ -68,8 +70,9 @@ final class Patience {
 
     /** Between distant zones no commit is quick, and an idle shard makes none. */
     private void runDown() {
-        long neededMs = hasCommitted && loop.nowMs() - committedMs < COMMIT_STANDS_MS ? 2 * commitTookMs : 0;
-        if (hasCommitted && extraMs > neededMs) {
+        long neededMs =
+                Math.max(allowedForOldestMs, committedMs > loop.nowMs() - COMMIT_STANDS_MS ? 2 * commitTookMs : 0);
+        if (extraMs > neededMs) {
             extraMs = Math.max(neededMs, extraMs - RENEW_MS);
         }
     }

@@ -254,6 +254,7 @@ final class Replica {
                 && (voter != null || !heir.isAsking())
                 && stateMachine != null
                 && reactor.loop().nowMs() >= nextImportMs
+                && !shared.storage().isBacklogged()
                 && backoff.allowsCopyFrom(address)
                 && shared.imports().tryAcquire()) {
             holdsPermit = true;

@@ -191,6 +191,11 @@ public final class Storage {
         return damage;
     }
 
+    /** Whether some shard's disk work has piled up: see {@link ShardWorker}. */
+    public boolean isBacklogged() {
+        return wal.isPaused();
+    }
+
     public boolean isNearlyFull() {
         return host.disk().freeBytes() < RESERVE_BYTES;
     }

@@ -102,6 +102,10 @@ final class Wal {
         pauses++;
     }
 
+    synchronized boolean isPaused() {
+        return pauses > 0;
+    }
+
     void resume() {
         synchronized (this) {
             pauses--;
