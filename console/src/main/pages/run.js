@@ -16,6 +16,7 @@ const REASONS = {
   canceled: "The run was canceled before it paid this.",
   insufficient_funds: "The balance fell before this part was paid, as after a refund.",
   later_run: "A later run took this part over.",
+  too_large: "The balance was above the largest payout. A new run pays this.",
   id_taken: "The seller already had a payout with this run's id.",
 };
 

@@ -58,8 +58,14 @@ public final class FundingJson {
     /** Nothing is written if the card has all of the amount. */
     public static void write(Funding funding, long gross, JsonBuffer json) {
         if (!funding.isEmpty()) {
+            writeShares(funding, json.writeNumberProperty("card_amount", gross - funding.total()));
+        }
+    }
+
+    public static void writeShares(Funding funding, JsonBuffer json) {
+        if (!funding.isEmpty()) {
             Json.objects(
-                    json.writeNumberProperty("card_amount", gross - funding.total()),
+                    json,
                     FUNDING,
                     funding.shares(),
                     share -> json.writeStringProperty("source", share.source())

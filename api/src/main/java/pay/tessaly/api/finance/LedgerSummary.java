@@ -36,6 +36,7 @@ final class LedgerSummary {
     private final boolean majorUnits;
     private final Map<String, Standing> opening = new TreeMap<>();
     private final Map<String, Standing> closing = new TreeMap<>();
+    private boolean isSorting;
 
     LedgerSummary(Exchange exchange) {
         this.exchange = exchange;
@@ -73,27 +74,44 @@ final class LedgerSummary {
     }
 
     private void read(List<Shard> ledgers, List<Long> positions, boolean closed) {
-        exchange.readApart(
-                ledgers,
-                index -> new Query.OfLedger(new LedgerQuery.Period(period.from(), period.to(), positions.get(index))),
-                answers -> {
-                    List<Shard> unfinished = new ArrayList<>();
-                    List<Long> next = new ArrayList<>();
-                    for (int index = 0; index < answers.size(); index++) {
-                        Standing.addAll(answers.get(index), opening);
-                        Standing.addAll(answers.get(index), closing);
-                        long position = answers.get(index).number();
-                        if (position != 0) {
-                            unfinished.add(ledgers.get(index));
-                            next.add(position);
-                        }
-                    }
-                    if (unfinished.isEmpty()) {
-                        show(closed);
-                    } else if (!exchange.isAnswered()) {
-                        read(unfinished, next, closed);
-                    }
-                });
+        exchange.readApart(ledgers, index -> new Query.OfLedger(query(positions.get(index))), answers -> {
+            List<Shard> unfinished = new ArrayList<>();
+            List<Long> next = new ArrayList<>();
+            for (int index = 0; index < answers.size(); index++) {
+                Standing.addAll(answers.get(index), opening);
+                Standing.addAll(answers.get(index), closing);
+                long position = answers.get(index).number();
+                if (position != 0) {
+                    unfinished.add(ledgers.get(index));
+                    next.add(position);
+                }
+            }
+            if (unfinished.isEmpty()) {
+                sortOrShow(closed);
+            } else if (!exchange.isAnswered()) {
+                read(unfinished, next, closed);
+            }
+        });
+    }
+
+    private LedgerQuery query(long position) {
+        return isSorting
+                ? new LedgerQuery.SortPeriod(period.from(), period.to(), position, founded())
+                : new LedgerQuery.Period(period.from(), period.to(), position);
+    }
+
+    private int founded() {
+        return GatewayRoster.of(exchange.placement()).founded();
+    }
+
+    private void sortOrShow(boolean closed) {
+        if (isSorting || founded() == 1 || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)) {
+            show(closed);
+            return;
+        }
+        isSorting = true;
+        List<Shard> ledgers = exchange.placement().shards(ShardKinds.LEDGER);
+        read(ledgers, Collections.nCopies(ledgers.size(), 0L), closed);
     }
 
     private void show(boolean closed) {

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.EntryKind;
@@ -19,7 +20,7 @@ record Summary(String currency, Standing opening, Standing closing) {
         figures.put("fees", change(Account.FEES));
         figures.put("tax", change(Account.TAX).add(change(Account.TAX_REMITTED)));
         figures.put("refunds", gross(EntryKind.REFUND_PAID).subtract(gross(EntryKind.REFUND_RETURNED)));
-        figures.put("chargebacks", gross(EntryKind.CHARGEBACK).subtract(gross(EntryKind.CHARGEBACK_REVERSED)));
+        figures.put("chargebacks", turnover(Turnover::chargebacks));
         figures.put("payouts", gross(EntryKind.PAYOUT_PAID).subtract(gross(EntryKind.PAYOUT_RETURNED)));
         return figures;
     }
@@ -41,7 +42,7 @@ record Summary(String currency, Standing opening, Standing closing) {
         return all;
     }
 
-    /** The empty name has what was spread over several gateways by a hash, before entries named theirs. */
+    /** The empty name has the entries from before V0_5 that name neither a gateway nor an owner. */
     Map<String, Map<String, BigInteger>> byGateway(GatewayRoster roster) {
         Map<String, Map<String, BigInteger>> all = new TreeMap<>();
         closing.turnover().forEach((number, end) -> {
@@ -81,12 +82,14 @@ record Summary(String currency, Standing opening, Standing closing) {
     }
 
     private BigInteger gross(EntryKind kind) {
-        return gross(closing, kind).subtract(gross(opening, kind));
+        return turnover(each -> each.gross(kind));
     }
 
-    private static BigInteger gross(Standing standing, EntryKind kind) {
-        return standing.turnover().values().stream()
-                .map(each -> each.gross(kind))
-                .reduce(BigInteger.ZERO, BigInteger::add);
+    private BigInteger turnover(Function<Turnover, BigInteger> figure) {
+        return sum(closing, figure).subtract(sum(opening, figure));
+    }
+
+    private static BigInteger sum(Standing standing, Function<Turnover, BigInteger> figure) {
+        return standing.turnover().values().stream().map(figure).reduce(BigInteger.ZERO, BigInteger::add);
     }
 }

@@ -3,7 +3,9 @@ package pay.tessaly.api.gateways;
 import java.util.function.Consumer;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.part.Coverage;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.saga.DeadlineIndex;
@@ -11,12 +13,14 @@ import pay.tessaly.money.saga.DeadlineIndex;
 /** Asks every shard for an open checkout, refund or payout at one gateway, and stops at the first. */
 final class OpenWork {
     private final Exchange exchange;
+    private final Placement placement;
     private final int place;
     private final Consumer<String> ifFound;
     private boolean isFound;
 
     private OpenWork(Exchange exchange, int place, Consumer<String> ifFound) {
         this.exchange = exchange;
+        placement = exchange.placement();
         this.place = place;
         this.ifFound = ifFound;
     }
@@ -25,13 +29,13 @@ final class OpenWork {
     static void find(Exchange exchange, int place, Runnable ifNone, Consumer<String> ifFound) {
         OpenWork search = new OpenWork(exchange, place, ifFound);
         Fanout.forEach(
-                ShardKinds.shards(exchange.placement()),
+                ShardKinds.shards(search.placement),
                 (shard, done) -> search.ask(shard, DeadlineIndex.NO_PAGE, done),
                 ifNone);
     }
 
     private void ask(Shard shard, long page, Runnable done) {
-        exchange.read(shard, new Query.OpenAt(place, page), answer -> {
+        exchange.read(shard, Coverage.of(placement, new Query.OpenAt(place, page)), answer -> {
             String saga = answer.text();
             long next = answer.number();
             if (isFound || exchange.isAnswered()) {

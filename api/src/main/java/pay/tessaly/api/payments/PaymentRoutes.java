@@ -2,11 +2,13 @@ package pay.tessaly.api.payments;
 
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.GatewayJson;
+import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
@@ -15,7 +17,9 @@ import pay.tessaly.api.Scope;
 import pay.tessaly.api.ThreeDSecureJson;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
+import pay.tessaly.backoffice.payouts.FundsTicket;
 import pay.tessaly.backoffice.payouts.OtherHoldings;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Allocation;
@@ -25,6 +29,7 @@ import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.checkout.ThreeDSecure;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
@@ -216,7 +221,7 @@ public final class PaymentRoutes {
         Origin origin = Origin.by(Requesters.of(exchange))
                 .readableAt(exchange.placement().featureLevel());
         GatewayNumber wanted = GatewayJson.wanted(exchange, body);
-        int shard = exchange.placement().owner(ShardKinds.LEDGER, seller).id();
+
         CardCheck cards = new CardCheck(exchange);
         cards.sellers(
                 List.of(seller),
@@ -226,15 +231,43 @@ public final class PaymentRoutes {
                             ofSeller.run();
                         },
                         _ -> true,
-                        () -> OtherHoldings.read(
-                                exchange.reactor(),
-                                shard,
-                                currency,
-                                elsewhere -> exchange.run(() -> {
-                                    var asked =
-                                            new LedgerCommand.PayOut(seller, id, currency, amount, origin, elsewhere);
-                                    call.write(wanted.isRecorded() ? asked.at(wanted) : asked, resent);
-                                }))));
+                        () -> payOut(
+                                exchange,
+                                call,
+                                new LedgerCommand.PayOut(
+                                        seller, id, currency, amount, origin.at(wanted), Holdings.NONE),
+                                resent)));
+    }
+
+    private static void payOut(
+            Exchange exchange, SagaCall<Payout> call, LedgerCommand.PayOut asked, ResentPayments resent) {
+        if (asked.origin().gateway().isRecorded()) {
+            call.write(asked, resent);
+            return;
+        }
+        int shard =
+                exchange.placement().owner(ShardKinds.LEDGER, asked.seller()).id();
+        var ticket = new FundsTicket(exchange.reactor(), shard, asked.currency(), asked.amount());
+        ticket.read(asked.seller(), elsewhere -> {
+            exchange.run(() -> call.write(
+                    new LedgerCommand.PayOut(
+                            asked.seller(),
+                            asked.id(),
+                            asked.currency(),
+                            asked.amount(),
+                            asked.origin(),
+                            orNone(elsewhere, exchange)),
+                    resent));
+            ticket.leaveWhen(call::isWritten);
+        });
+    }
+
+    /** Without the other shards' holdings, a shard at V0_6 answers a repeat and refuses a new payout. An earlier one would guess. */
+    private static Holdings orNone(@Nullable Holdings elsewhere, Exchange exchange) {
+        if (elsewhere == null && !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)) {
+            throw Problem.unavailable(OtherHoldings.UNKNOWN);
+        }
+        return elsewhere == null ? Holdings.NONE : elsewhere;
     }
 
     /** With the gateway that it prefers. The shard's leader may choose another. */

@@ -39,6 +39,7 @@ final class SagaCall<S extends Saga> {
     private final Exchange exchange;
     private final Shard shard;
     private final String key;
+    private boolean hasSaga;
     private final BiFunction<String, Decoder, S> reader;
     private final BiConsumer<S, JsonBuffer> view;
     private final Query.Until until;
@@ -141,7 +142,13 @@ final class SagaCall<S extends Saga> {
         exchange.read(shard, new Query.Find(key, Query.Until.NOW, 0), this::onSaga);
     }
 
+    /** Whether its write has ended, in any way. */
+    boolean isWritten() {
+        return hasSaga || exchange.isAnswered();
+    }
+
     private void onSaga(Decoder answer) {
+        hasSaga = true;
         awaitFrom(reader.apply(key, answer));
     }
 

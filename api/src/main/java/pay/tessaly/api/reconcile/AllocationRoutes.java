@@ -11,7 +11,6 @@ import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
@@ -30,6 +29,8 @@ import pay.tessaly.money.reconcile.Movement;
 /** Moves a chargeback's cost from its seller to the platform. */
 public final class AllocationRoutes {
     private static final String PATH = "/v1/late-facts/{id}/allocation";
+    private static final int POLLS = 100;
+    private static final long POLL_MS = 20;
 
     public static final List<Route> ALL = List.of(
             new Route("PUT", PATH, Route.Access.FINANCE, AllocationRoutes::allocate).that(Trait.CHECKS_AMOUNT),
@@ -62,22 +63,13 @@ public final class AllocationRoutes {
             exchange.write(
                     ownerOf(fact, exchange),
                     wasLost ? new RestorationCommand.Reallocate(asked) : new CheckoutCommand.Allocate(asked),
-                    saved -> show(exchange, saved));
+                    _ -> showOncePosted(exchange, fact, POLLS));
         });
     }
 
     private static void read(Exchange exchange) {
         exchange.requireLevel(FeatureLevel.V0_5);
-        findChargeback(
-                exchange,
-                fact -> exchange.read(
-                        ownerOf(fact, exchange),
-                        new Query.Find(
-                                ChargebackAllocation.key(
-                                        fact.checkout(), fact.movement().id()),
-                                Query.Until.NOW,
-                                0),
-                        saved -> show(exchange, saved)));
+        findChargeback(exchange, fact -> showOncePosted(exchange, fact, POLLS));
     }
 
     private static void findChargeback(Exchange exchange, Consumer<Booked> then) {
@@ -106,8 +98,20 @@ public final class AllocationRoutes {
         return exchange.placement().owner(ShardKinds.CHECKOUT, fact.checkout());
     }
 
-    private static void show(Exchange exchange, Decoder saved) {
-        exchange.json(200, json -> view(ChargebackAllocation.read(saved), json));
+    /** So a balance that is read afterwards has the credit. A leader of release 0.5 doesn't say whether it is posted. */
+    private static void showOncePosted(Exchange exchange, Booked fact, int pollsLeft) {
+        var query = new Query.Find(
+                ChargebackAllocation.key(fact.checkout(), fact.movement().id()), Query.Until.NOW, 0);
+        exchange.read(ownerOf(fact, exchange), query, answer -> {
+            ChargebackAllocation saved = ChargebackAllocation.read(answer);
+            if (answer.remaining() == 0 || !answer.flag()) {
+                exchange.json(200, json -> view(saved, json));
+            } else if (pollsLeft > 0) {
+                exchange.reactor().loop().schedule(POLL_MS, () -> showOncePosted(exchange, fact, pollsLeft - 1));
+            } else {
+                throw Problem.unavailable("the allocation has yet to reach the ledger");
+            }
+        });
     }
 
     public static void view(ChargebackAllocation allocation, JsonBuffer json) {

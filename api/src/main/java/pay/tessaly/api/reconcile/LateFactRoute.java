@@ -102,5 +102,6 @@ public final class LateFactRoute {
         json.writeStringProperty("currency", movement.currency())
                 .writeNumberProperty("amount", movement.amount())
                 .writeStringProperty("booked_at", Json.time(fact.bookedAtMs()));
+        FundingJson.writeShares(fact.funding(), json);
     }
 }

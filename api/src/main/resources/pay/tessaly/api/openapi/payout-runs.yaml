@@ -125,6 +125,7 @@ schemas:
       canceled: {$ref: Tally}
       insufficient_funds: {$ref: Tally}
       later_run: {$ref: Tally}
+      too_large: {$ref: Tally}
       gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   Tally:
     type: object
@@ -147,7 +148,7 @@ schemas:
     required: [seller, reason, amount]
     properties:
       seller: {$ref: Id}
-      reason: {type: string, enum: [declined, held, id_taken, canceled, insufficient_funds, later_run], description: "The amount is what the run left unpaid of the balance. `insufficient_funds` means that the balance fell before its last part started, and `later_run` that another run took that part over. For a seller whom a canceled run never reached, it is the balance now."}
+      reason: {type: string, enum: [declined, held, id_taken, canceled, insufficient_funds, later_run, too_large], description: "The amount is what the run left unpaid of the balance. `insufficient_funds` means that the balance fell before its last part started, and `later_run` that another run took that part over. For a seller whom a canceled run never reached, it is the balance now."}
       amount: {$ref: Total}
   UnpaidPage:
     type: object

@@ -145,6 +145,7 @@ schemas:
       currency: {$ref: Currency}
       amount: {type: integer, format: int64, description: Negative only for a bank transfer that leaves the gateway.}
       booked_at: {$ref: Time}
+      funding: {type: array, items: {$ref: FundingShare}, description: "Beside the amount: what the sources of a failed capture get back, or what those of a failed refund pay again."}
       gateway: {type: string, description: Left out where that is not known.}
   LateFactPage:
     type: object

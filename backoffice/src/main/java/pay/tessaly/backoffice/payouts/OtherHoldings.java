@@ -22,7 +22,7 @@ import pay.tessaly.money.saga.Reply;
 public final class OtherHoldings {
     public static final String UNKNOWN = "a ledger shard has yet to say what it has at each gateway";
 
-    private static final long PATIENCE_MS = 2000;
+    static final long PATIENCE_MS = 2000;
     private static final long ASK_AGAIN_MS = 100;
 
     private final Reactor reactor;
@@ -50,17 +50,11 @@ public final class OtherHoldings {
 
     /** For a reader that is no ledger shard. */
     public static void readAll(Reactor reactor, String currency, Consumer<@Nullable Holdings> then) {
-        readIfKnown(reactor, Shard.DIRECTORY_ID, currency, then);
-    }
-
-    /** Gives {@link Holdings#NONE} if the sum isn't known. The paying shard then refuses a new payout. */
-    public static void read(Reactor reactor, int payingShard, String currency, Consumer<Holdings> then) {
-        readIfKnown(reactor, payingShard, currency, sum -> then.accept(sum == null ? Holdings.NONE : sum));
+        read(reactor, Shard.DIRECTORY_ID, currency, then);
     }
 
     /** @param then runs once, and at once if nobody need be asked. It gets null if the sum isn't known in time */
-    private static void readIfKnown(
-            Reactor reactor, int payingShard, String currency, Consumer<@Nullable Holdings> then) {
+    static void read(Reactor reactor, int payingShard, String currency, Consumer<@Nullable Holdings> then) {
         if (matter(reactor.view().newest())) {
             new OtherHoldings(reactor, Subject.GATEWAY_FUNDS.of(currency), (_, _) -> {}, then).readBeside(payingShard);
         } else {

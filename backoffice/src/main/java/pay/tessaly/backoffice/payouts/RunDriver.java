@@ -131,11 +131,14 @@ public final class RunDriver {
         if (!isNext && ready == 0) {
             return false;
         }
+        if (chooses && !finance.gatewayFunds().isKnown()) {
+            return false;
+        }
+        RunFunds others = funds.computeIfAbsent(sweep.run(), _ -> new RunFunds(reactor, shard));
         RunFunds.Reading read = chooses
-                ? funds.computeIfAbsent(sweep.run(), _ -> new RunFunds(reactor, shard))
-                        .read(sweep, takesTurns, POLL_MS_PER_SHARD * shards().size())
+                ? others.read(sweep, takesTurns, POLL_MS_PER_SHARD * shards().size())
                 : RunFunds.Reading.NEEDLESS;
-        if (read == null || (chooses && !finance.gatewayFunds().isKnown())) {
+        if (read == null) {
             return false;
         }
         int pending =
@@ -146,6 +149,7 @@ public final class RunDriver {
         if (granted > 0) {
             propose(sweep.advance(granted, room > 0, read.elsewhere().withRetired(roster.retired()), shut));
         }
+        others.endStep();
         return granted > 0;
     }
 

@@ -1,17 +1,22 @@
 package pay.tessaly.backoffice.payouts;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Sweep;
 import pay.tessaly.money.finance.Sweeps;
 import pay.tessaly.money.journal.Holdings;
+import pay.tessaly.money.journal.Split;
 
-/** What a run's steps know of the other ledger shards: their holdings, and whether it is this shard's {@link Sweeps.Turn}. */
+/** What a run's steps know of the other ledger shards: their holdings, and whether it is this shard's {@link Sweeps.Turn}. A reading on turn serves one step. */
 final class RunFunds {
     /** After a pause as long as this, a run waits for a new reading. */
     private static final long MAX_AGE_MS = 1000;
+
+    private static final long ANY_AMOUNT = 1000 * Split.MAX_AMOUNT;
 
     record Reading(Holdings elsewhere, boolean isOnTurn) {
         static final Reading NEEDLESS = new Reading(Holdings.NONE, true);
@@ -21,6 +26,8 @@ final class RunFunds {
     private final int shard;
     private @Nullable Reading latest;
     private long dueMs = Long.MIN_VALUE;
+    private boolean isNext;
+    private Runnable leave = () -> {};
 
     RunFunds(Reactor reactor, int shard) {
         this.reactor = reactor;
@@ -30,26 +37,48 @@ final class RunFunds {
     /** Null if there is no recent one. It also starts the next, if that is due. */
     @Nullable
     Reading read(Sweep sweep, boolean takesTurns, long everyMs) {
-        if (reactor.loop().nowMs() < dueMs) {
-            return latest;
-        }
         if (reactor.loop().nowMs() - MAX_AGE_MS > dueMs) {
+            endStep();
             latest = null;
         }
+        if (reactor.loop().nowMs() < dueMs || (latest != null && latest.isOnTurn)) {
+            return latest;
+        }
         dueMs = Long.MAX_VALUE;
-        boolean[] isOnTurn = {true};
-        new OtherHoldings(
-                        reactor,
-                        takesTurns
-                                ? Subject.FUNDS_FOR_RUN.of(sweep.currency(), sweep.run())
-                                : Subject.GATEWAY_FUNDS.of(sweep.currency()),
-                        (other, in) -> isOnTurn[0] &= !takesTurns || givesWay(other, in.choice(Sweeps.Turn.ALL)),
-                        sum -> {
-                            latest = sum == null ? null : new Reading(sum, isOnTurn[0]);
-                            dueMs = reactor.loop().nowMs() + everyMs;
-                        })
-                .readBeside(shard);
+        boolean queues = !takesTurns || (isNext && sweep.hasAccountsLeft());
+        var ticket = new FundsTicket(reactor, shard, sweep.currency(), ANY_AMOUNT);
+        leave = () -> ticket.leaveWhen(() -> true);
+        Consumer<@Nullable Holdings> take = sum -> {
+            latest = sum == null ? null : new Reading(sum, queues && isNext);
+            boolean isOnTurn = latest != null && latest.isOnTurn;
+            dueMs = reactor.loop().nowMs() + (isOnTurn && takesTurns ? 0 : everyMs);
+            if (queues && !isOnTurn) {
+                leave.run();
+            }
+        };
+        isNext = true;
+        var others = new OtherHoldings(
+                reactor,
+                takesTurns
+                        ? Subject.FUNDS_FOR_RUN.of(sweep.currency(), sweep.run())
+                        : Subject.GATEWAY_FUNDS.of(sweep.currency()),
+                (other, in) -> isNext &= !takesTurns || givesWay(other, in.choice(Sweeps.Turn.ALL)),
+                take);
+        if (queues) {
+            ticket.awaitFront(() -> others.readBeside(shard), () -> take.accept(null));
+        } else {
+            others.readBeside(shard);
+        }
         return latest;
+    }
+
+    /** Must follow each use of a reading. A read of this shard is answered once what was proposed before it has been applied. */
+    void endStep() {
+        if (latest != null && latest.isOnTurn) {
+            latest = null;
+            Runnable then = leave;
+            reactor.router().read(shard, new Query.OfFinance(Subject.NOTICES.of("")), 0, _ -> then.run());
+        }
     }
 
     private boolean givesWay(Shard other, Sweeps.Turn turn) {

@@ -31,7 +31,7 @@ public interface Gateway {
      */
     void closeKey(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
 
-    /** Like {@link #search}. It also gives the ids of all the call's operations that succeeded. */
+    /** Like {@link #search}. It also gives the ids of all the call's operations that succeeded, or await a shopper's challenge. */
     void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
 
     /** Like {@link #search}, whatever the terms. It also gives all that were asked for under the reference, oldest first. */

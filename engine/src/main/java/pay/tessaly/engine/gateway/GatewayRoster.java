@@ -78,6 +78,10 @@ public record GatewayRoster(List<GatewayEntry> all, int founded) {
         return place < all.size() && all.get(place).isRetired();
     }
 
+    public boolean isClosed(int place) {
+        return place < all.size() && all.get(place).state() == GatewayEntry.State.CLOSED;
+    }
+
     public GatewaySet retired() {
         return all.stream()
                 .filter(GatewayEntry::isRetired)

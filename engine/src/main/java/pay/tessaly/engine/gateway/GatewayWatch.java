@@ -144,7 +144,13 @@ public final class GatewayWatch {
             boolean hasTurn =
                     reactor.loop().random().nextInt(placement.members().size()) < PROBES_PER_TICK;
             roster.all().stream()
-                    .filter(entry -> !entry.isRetired())
+                    // Holds that a failover has left at a retired one are voided once it answers again.
+                    .filter(entry -> !entry.isRetired()
+                            || (entry.state() != GatewayEntry.State.CLOSED
+                                    && gateways.get()
+                                            .at(entry.place())
+                                            .health()
+                                            .isSilent(reactor.loop().nowMs())))
                     .map(entry -> gateways.get().at(entry.place()))
                     .filter(gateway -> gateway.health().needsProbe(hasTurn))
                     .forEach(GatewayScheduler::probe);

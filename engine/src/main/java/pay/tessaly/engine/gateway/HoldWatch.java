@@ -56,7 +56,7 @@ final class HoldWatch {
         } else if (search.scheduler.health().isSilent(nowMs)) {
             // What was sent to it may run only when it is back, so the time counts from then.
             sinceMs = nowMs;
-            state = isLater || dispatcher.gateways().roster().isRetired(search.scheduler.place()) ? State.OVER : state;
+            state = isLater || dispatcher.gateways().roster().isClosed(search.scheduler.place()) ? State.OVER : state;
             return false;
         }
         if (profile().has(GatewayProfile.Feature.CLOSES_KEYS) && closings < MOST_CLOSINGS) {

@@ -247,7 +247,11 @@ public final class HttpGateway implements Gateway {
     private GatewayResult pickAll(GatewayCall call, byte[] body, List<String> succeeded) {
         List<GatewayOperation> found = HttpAnswers.operations(body, "operations");
         for (GatewayOperation each : found) {
-            if (HttpAnswers.match(each, Fingerprint.SHARED, fingerprint(call)).isSuccess()) {
+            GatewayResult shown = HttpAnswers.match(each, Fingerprint.SHARED, fingerprint(call));
+            // A shopper may yet pass a challenge, so it is voided like a hold.
+            if (shown.isSuccess()
+                    || (shown instanceof GatewayResult.Pending pending
+                            && !pending.actionUrl().isEmpty())) {
                 succeeded.add(each.id());
             }
         }

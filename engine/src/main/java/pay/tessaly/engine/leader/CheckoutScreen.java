@@ -64,8 +64,7 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
         return GatewayRoster.of(view.newest()).all().stream().anyMatch(GatewayEntry::isRetired)
                 && orchestrator.find(id) instanceof Checkout checkout
                 && checkout.order().legs().stream()
-                        .anyMatch(leg -> leg.card() > 0
-                                && (seller.isEmpty() || leg.seller().equals(seller)))
+                        .anyMatch(leg -> leg.card() > 0 && (seller.isEmpty() || Party.isCalled(leg.seller(), seller)))
                 && isRetired(checkout.gateway(), id);
     }
 

@@ -33,6 +33,7 @@ public final class LedgerLeader extends SagaLeader {
     private final LedgerDuties duties;
     private final TimedReleases releases;
     private final LedgerScreen screen;
+    private final PayoutQueue queue = new PayoutQueue();
     private final Runnable stopMeasuring;
 
     public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {
@@ -127,7 +128,10 @@ public final class LedgerLeader extends SagaLeader {
         Journal journal = ledger.journal();
         return switch (query) {
             case Query.SellerTotals(String seller, String currency) -> Reply.of(journal.sellerTotals(seller, currency));
-            case Query.OfFinance asked -> ledger.finance().answer(asked.query());
+            case Query.OfFinance(FinanceQuery asked) ->
+                asked.subject() == FinanceQuery.Subject.QUEUE
+                        ? queue.answer(asked, context.reactor().loop().nowMs())
+                        : ledger.finance().answer(asked);
             case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(context.history(), position, limit);

@@ -89,6 +89,9 @@ public final class Clawbacks {
     private final Refundable refundable;
     private final Supplier<Suspense> suspense;
 
+    /** How much more has been charged back than the entries so far tell. The next entry takes it, so it is 0 between commands. */
+    private long untold;
+
     Clawbacks(Orchestrator shard, Refundable refundable, Supplier<Suspense> suspense) {
         this.suspense = suspense;
         this.shard = shard;
@@ -126,6 +129,7 @@ public final class Clawbacks {
         Refund returned = fact.refund.isEmpty()
                 ? null
                 : (Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)));
+        long disputedBefore = balance.chargedBack;
         boolean tellsDisputesApart = context.level().atLeast(FeatureLevel.V0_6);
         switch (fact.kind) {
             case CHARGEBACK -> {
@@ -156,7 +160,9 @@ public final class Clawbacks {
                 }
             }
         }
+        untold = balance.chargedBack - disputedBefore;
         new Review(checkout, leg, balance, context).run(false);
+        untold = 0;
         if (returned != null) {
             String currency = checkout.order().currency();
             context.post(
@@ -181,6 +187,13 @@ public final class Clawbacks {
                             OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt()));
         }
         return Verdict.OK;
+    }
+
+    /** Each entry of a review, and of its breaks, passes through here. */
+    Entry tellDisputed(Entry entry) {
+        long amount = untold;
+        untold = 0;
+        return shard.level().atLeast(FeatureLevel.V0_6) ? entry.disputing(amount) : entry;
     }
 
     Reply allocate(ChargebackAllocation asked, Context context) {
@@ -240,9 +253,21 @@ public final class Clawbacks {
         return Reply.of(saved);
     }
 
+    /** Gives the allocation, and then whether entries of its leg's allocations have yet to reach the ledger. */
     Reply showAllocation(String key) {
         ShardHistory.Item item = refundable.history().find(key);
-        return item == null ? Verdict.NOT_FOUND : Reply.of(ChargebackAllocation.read(item.value()));
+        if (item == null) {
+            return Verdict.NOT_FOUND;
+        }
+        ChargebackAllocation saved = ChargebackAllocation.read(item.value());
+        boolean isPosting = shard.outbox()
+                .holds(entry -> entry.kind().cause() == EntryKind.Cause.ALLOCATION
+                        && entry.checkout().equals(saved.checkout())
+                        && entry.seller().equals(saved.seller()));
+        return Reply.of(out -> {
+            saved.write(out);
+            out.flag(isPosting);
+        });
     }
 
     /** The money is due to the shopper again. {@link Compensation} opens the next attempt. */
@@ -472,6 +497,7 @@ public final class Clawbacks {
 
         private void chargeBack(long more) {
             balance.bySeller += more;
+            untold -= more;
             post(more, EntryKind.CHARGEBACK, EntryKind.CHARGEBACK_REVERSED);
         }
 
@@ -545,9 +571,16 @@ public final class Clawbacks {
 
         private void post(EntryKind kind, Split split, Funding funding, String operation) {
             context.post(
-                    new Entry(kind, sold.seller(), checkout.order().currency(), split, checkout.key(), "", operation)
+                    tellDisputed(new Entry(
+                                    kind,
+                                    sold.seller(),
+                                    checkout.order().currency(),
+                                    split,
+                                    checkout.key(),
+                                    "",
+                                    operation)
                             .shared(funding, 0)
-                            .at(checkout.gateway()),
+                            .at(checkout.gateway())),
                     null);
         }
     }

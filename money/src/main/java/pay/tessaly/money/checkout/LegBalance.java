@@ -200,8 +200,11 @@ public final class LegBalance implements Encodable {
      */
     void returnRest(Split leg, Split usual, Allocation asked, FeatureLevel level) {
         if (level.atLeast(FeatureLevel.V0_6) && isAllocated() && refunded.amount() + usual.amount() == leg.amount()) {
-            feeBesideRefunds = asked.fee() == Allocation.UNSET ? feeLeft(leg) - usual.fee() : 0;
-            taxBesideRefunds = asked.tax() == Allocation.UNSET ? taxLeft(leg) - usual.tax() : 0;
+            Split own = asked.applyTo(usual);
+            feeBesideRefunds =
+                    asked.fee() == Allocation.UNSET && own.fee() == usual.fee() ? feeLeft(leg) - usual.fee() : 0;
+            taxBesideRefunds =
+                    asked.tax() == Allocation.UNSET && own.tax() == usual.tax() ? taxLeft(leg) - usual.tax() : 0;
         }
     }
 

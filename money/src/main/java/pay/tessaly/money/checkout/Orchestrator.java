@@ -399,7 +399,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
         Invariant.check(
                 cause != EntryKind.Cause.CHECKOUT && cause != EntryKind.Cause.REFUND,
                 "only a saga posts what it waits for");
-        outbox.add(entry, null);
+        outbox.add(clawbacks.tellDisputed(entry), null);
     }
 
     /** The checkouts that have lately given up an authorization's key, which a broken gateway may yet act on. */

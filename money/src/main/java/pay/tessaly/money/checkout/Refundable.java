@@ -15,6 +15,12 @@ public record Refundable(ShardHistory history) {
         return find(checkout, leg.seller()).refundable(leg.split());
     }
 
+    /** What has gone back to a leg's sources, or is reserved to. */
+    public Funding returnedToSources(String checkout, String seller) {
+        LegBalance balance = find(checkout, seller);
+        return balance.fundingRefunded.plus(balance.fundingUnsold);
+    }
+
     /** See {@link PerLeg#emptiedBefore}. */
     long emptied(Checkout checkout) {
         return IntStream.range(0, checkout.order().legCount())

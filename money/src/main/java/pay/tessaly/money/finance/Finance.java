@@ -10,6 +10,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
@@ -31,6 +32,7 @@ public final class Finance implements Encodable {
     private final Supplier<FeatureLevel> level;
     private final GatewayFunds gatewayFunds;
     private final Payer payer;
+    private final Balances balances;
     private final Holds holds;
     private final Sweeps sweeps;
     private final Runs runs;
@@ -43,6 +45,7 @@ public final class Finance implements Encodable {
 
         this.level = level;
         this.payer = payer;
+        balances = journal.balances();
         gatewayFunds = journal.gatewayFunds();
         holds = new Holds(history, notices);
         sweeps = new Sweeps(history, level, journal, payer, holds);
@@ -119,6 +122,12 @@ public final class Finance implements Encodable {
                     knownFunds(query.seller()).write(out);
                     out.choice(sweeps.standing(id, query.seller()));
                 });
+            case FUNDS_FOR_SELLER ->
+                Reply.of(out -> {
+                    gatewayFunds.in(id).write(out);
+                    out.number(gatewayFunds.homeOf(balances.find(query.seller(), id)));
+                });
+            case QUEUE -> Verdict.NOT_FOUND;
             case GATEWAY_CLEARING -> Reply.of(gatewayFunds.postedIn(id));
             case SCHEDULE -> found(schedules.find(id));
             case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));

@@ -30,7 +30,11 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** This shard's slice of each gateway's clearing account, likewise. */
         GATEWAY_CLEARING,
         /** Its holdings in the currency that stands for the seller, and then its {@link Sweeps.Turn} in the run. Since V0_6. */
-        FUNDS_FOR_RUN;
+        FUNDS_FOR_RUN,
+        /** For the home shard's leader: see {@link FinanceQuery#queue}. It gives the sum of other shards' amounts that are ahead. Since V0_6. */
+        QUEUE,
+        /** Its holdings in the currency that is the id, and then the place of the seller's latest sale. Since V0_6. */
+        FUNDS_FOR_SELLER;
 
         static final List<Subject> ALL = List.of(values());
 
@@ -45,6 +49,11 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         public FinanceQuery page(long from, int limit) {
             return new FinanceQuery(this, "", "", from, limit);
         }
+    }
+
+    /** Takes or keeps a place among the payouts that are choosing their gateways. An amount of 0 gives it up. */
+    public static FinanceQuery queue(String ticket, int shard, String currency, long amount) {
+        return new FinanceQuery(Subject.QUEUE, currency, ticket, amount, shard);
     }
 
     @Override

@@ -26,7 +26,9 @@ public final class Progress implements Encodable {
         /** The balance has fallen, as by a refund or a client's payout. */
         INSUFFICIENT_FUNDS,
         /** A later run pays it with the rest of the balance. */
-        LATER_RUN;
+        LATER_RUN,
+        /** The balance is above the largest amount. */
+        TOO_LARGE;
 
         public static final List<Fate> ALL = List.of(values());
     }

@@ -35,6 +35,7 @@ public final class Sweeps implements Encodable {
     private static final int MAX_STEP_ACCOUNTS = 4000;
 
     static final BigInteger MAX_PAYOUT = BigInteger.valueOf(Split.MAX_AMOUNT);
+    private static final BigInteger MAX_LISTED = BigInteger.valueOf(Long.MAX_VALUE);
 
     /** Shards choose the gateways of a run's payouts one after another, so that no two count on the same money. */
     public enum Turn {
@@ -185,14 +186,14 @@ public final class Sweeps implements Encodable {
             note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
         } else {
             dividing(seller, sweep.currency()).forEach(earlier -> earlier.drop(Fate.LATER_RUN));
-            parts(sweep, seller)
-                    .start(
-                            new Sweep.Divided(id, draws(sweep, seller, amount, step.elsewhere())),
-                            step.shut(),
-                            nowMs,
-                            effects);
+            long rest = letsPartsWait()
+                    ? accounts.totals().balance(Account.PAYABLE).min(MAX_LISTED).longValueExact() - amount
+                    : 0;
+            var planned = new Sweep.Divided(
+                    id, draws(sweep, seller, amount, step.elsewhere()), rest, rest > 0 ? Fate.TOO_LARGE : Fate.PAID);
+            parts(sweep, seller).start(planned, step.shut(), nowMs, effects);
             sweep.pending.add(seller);
-            sweep.progress.count(Fate.PENDING, amount);
+            sweep.progress.count(Fate.PENDING, amount + rest);
         }
     }
 

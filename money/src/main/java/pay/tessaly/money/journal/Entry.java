@@ -30,6 +30,7 @@ public final class Entry implements Encodable {
 
     private static final int FUNDING = Origin.LAST_TAG + 1;
     private static final int PLATFORM_SHARE = FUNDING + 1;
+    private static final int DISPUTED = PLATFORM_SHARE + 1;
 
     /** What only some entries have. */
     public sealed interface Note extends Encodable permits Adjustment, Deferral {}
@@ -41,6 +42,7 @@ public final class Entry implements Encodable {
     private final Origin origin;
     private final Funding funding;
     private final long platformShare;
+    private final long disputed;
 
     /** Any tagged fields come first, so an entry that has none is in the form of the first release. */
     private final byte[] form;
@@ -64,6 +66,22 @@ public final class Entry implements Encodable {
             Origin origin,
             Funding funding,
             long platformShare) {
+        this(kind, seller, currency, split, checkout, transfer, operation, note, origin, funding, platformShare, 0);
+    }
+
+    private Entry(
+            EntryKind kind,
+            Text seller,
+            Text currency,
+            Split split,
+            Text checkout,
+            Text transfer,
+            Text operation,
+            @Nullable Note note,
+            Origin origin,
+            Funding funding,
+            long platformShare,
+            long disputed) {
         Invariant.check(
                 (kind == EntryKind.ADJUSTMENT) == (note instanceof Adjustment),
                 "only an adjustment names its accounts");
@@ -75,12 +93,14 @@ public final class Entry implements Encodable {
         this.origin = origin;
         this.funding = funding;
         this.platformShare = platformShare;
+        this.disputed = disputed;
         Encoder out = new Encoder(
                 USUAL_OTHER_BYTES + seller.length() + checkout.length() + transfer.length() + operation.length());
         if (hasFields()) {
             origin.write(TaggedFields.writeIfAny(out))
                     .nested(FUNDING, funding.orNull())
                     .number(PLATFORM_SHARE, platformShare)
+                    .number(DISPUTED, disputed)
                     .end();
         }
         sellerAt = out.number(note instanceof Deferral ? DEFERRED_SALE : kind.number())
@@ -101,7 +121,7 @@ public final class Entry implements Encodable {
 
     private Entry(Decoder in) {
         Text all = in.unread();
-        TaggedFields fields = TaggedFields.readIfAny(in, PLATFORM_SHARE);
+        TaggedFields fields = TaggedFields.readIfAny(in, DISPUTED);
         int number = in.count();
         kind = number == DEFERRED_SALE ? EntryKind.SALE : EntryKind.of(number);
         sellerAt = all.length() - in.remaining();
@@ -116,6 +136,7 @@ public final class Entry implements Encodable {
         origin = Origin.read(fields);
         funding = Funding.in(fields, FUNDING);
         platformShare = fields.number(PLATFORM_SHARE);
+        disputed = fields.number(DISPUTED);
         size = all.length() - in.remaining();
         form = Arrays.copyOfRange(all.bytes(), all.from(), all.from() + size);
     }
@@ -208,6 +229,15 @@ public final class Entry implements Encodable {
         return platformShare;
     }
 
+    /** What it adds to the sum of chargebacks, beside what its kind does. It posts nothing, and tells of the part that no seller bears. */
+    long disputed() {
+        return disputed;
+    }
+
+    public Entry disputing(long amount) {
+        return amount == disputed ? this : copy(checkoutText(), sellerText(), origin, funding, platformShare, amount);
+    }
+
     private Text sellerText() {
         return formFrom(sellerAt).slice();
     }
@@ -231,16 +261,18 @@ public final class Entry implements Encodable {
     }
 
     public Entry from(Origin source) {
-        return source.equals(origin) ? this : copy(checkoutText(), sellerText(), source, funding, platformShare);
+        return source.equals(origin)
+                ? this
+                : copy(checkoutText(), sellerText(), source, funding, platformShare, disputed);
     }
 
     public Entry shared(Funding bySources, long byPlatform) {
         return bySources.equals(funding) && byPlatform == platformShare
                 ? this
-                : copy(checkoutText(), sellerText(), origin, bySources, byPlatform);
+                : copy(checkoutText(), sellerText(), origin, bySources, byPlatform, disputed);
     }
 
-    private Entry copy(Text checkout, Text seller, Origin source, Funding bySources, long byPlatform) {
+    private Entry copy(Text checkout, Text seller, Origin source, Funding bySources, long byPlatform, long ofDisputes) {
         Decoder ids = formFrom(transferAt);
         return new Entry(
                 kind,
@@ -253,7 +285,8 @@ public final class Entry implements Encodable {
                 note,
                 source,
                 bySources,
-                byPlatform);
+                byPlatform,
+                ofDisputes);
     }
 
     /** The ledger shard of its {@link #homeOf home}, among so many. */
@@ -267,7 +300,7 @@ public final class Entry implements Encodable {
     }
 
     Entry of(String otherCheckout, String otherSeller) {
-        return copy(Text.of(otherCheckout), Text.of(otherSeller), origin, funding, platformShare);
+        return copy(Text.of(otherCheckout), Text.of(otherSeller), origin, funding, platformShare, disputed);
     }
 
     public Entry at(GatewayNumber gateway) {
@@ -362,6 +395,9 @@ public final class Entry implements Encodable {
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
+        if (disputed != 0) {
+            return FeatureLevel.V0_6;
+        }
         if (hasFields() || isOfPlatform() || kind.cause() == EntryKind.Cause.ALLOCATION) {
             return FeatureLevel.V0_5;
         }
@@ -369,7 +405,7 @@ public final class Entry implements Encodable {
     }
 
     private boolean hasFields() {
-        return !origin.isUnknown() || !funding.isEmpty() || platformShare != 0;
+        return !origin.isUnknown() || !funding.isEmpty() || platformShare != 0 || disputed != 0;
     }
 
     /** Its binary form. */

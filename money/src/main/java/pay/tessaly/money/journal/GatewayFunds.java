@@ -26,7 +26,9 @@ public final class GatewayFunds implements Encodable {
     private static final int RECORDS_PER_STEP = 2000;
 
     /** Each is a read of the history. A refund, or a release of pending funds, often comes after the sale. */
-    private static final int ENTRIES_TO_LOOK_BACK = 8;
+    private static final int ENTRIES_TO_LOOK_BACK = 64;
+
+    private static final int ENTRIES_BELOW_V0_6 = 8;
 
     private final ShardHistory history;
     private final Supplier<Map<String, Totals>> shardTotals;
@@ -138,6 +140,16 @@ public final class GatewayFunds implements Encodable {
         }
     }
 
+    /** Names the gateway of a payment from before V0_5, which only a hash tells, so that no reader of the entry need work it out. */
+    public Entry named(Entry entry) {
+        return gateways > 1
+                        && claims != null
+                        && !entry.origin().gateway().isRecorded()
+                        && !entry.checkout().isEmpty()
+                ? entry.at(GatewayNumber.usualFor(entry.checkout(), gateways))
+                : entry;
+    }
+
     private Totals postedAt(String currency, int place) {
         List<Totals> accounts = posted.computeIfAbsent(currency, _ -> new ArrayList<>());
         while (accounts.size() <= place) {
@@ -219,14 +231,19 @@ public final class GatewayFunds implements Encodable {
     }
 
     GatewayChoice choice(SellerAccounts seller, long amount, Holdings elsewhere) {
-        Entry sale = latestSale(seller);
-        int home = sale == null ? -1 : placeOf(sale, Math.max(1, gateways)).orElse(-1);
-        return new GatewayChoice(in(seller.currency()), elsewhere, home, amount);
+        return new GatewayChoice(in(seller.currency()), elsewhere, homeOf(seller), amount);
+    }
+
+    /** See {@link GatewayChoice#home}. */
+    public int homeOf(@Nullable SellerAccounts seller) {
+        Entry sale = seller == null ? null : latestSale(seller);
+        return sale == null ? -1 : placeOf(sale, Math.max(1, gateways)).orElse(-1);
     }
 
     private @Nullable Entry latestSale(SellerAccounts seller) {
         long position = seller.lastPosition();
-        for (long left = Math.min(seller.entries(), ENTRIES_TO_LOOK_BACK); left > 0; left--) {
+        int most = level.atLeast(FeatureLevel.V0_6) ? ENTRIES_TO_LOOK_BACK : ENTRIES_BELOW_V0_6;
+        for (long left = Math.min(seller.entries(), most); left > 0; left--) {
             PostedEntry posted = PlacedEntry.at(history, position).posted();
             if (posted.entry().kind() == EntryKind.SALE) {
                 return posted.entry();

@@ -61,6 +61,15 @@ public record Holdings(List<Long> byPlace, List<Long> overdrawn, GatewaySet reti
                 retired);
     }
 
+    public Holdings lessAtEach(long amount) {
+        return new Holdings(
+                byPlace.stream().map(each -> each - amount).toList(),
+                IntStream.range(0, gateways())
+                        .mapToObj(place -> Math.max(overdrawnAt(place), amount - at(place)))
+                        .toList(),
+                retired);
+    }
+
     public Holdings withRetired(GatewaySet those) {
         return new Holdings(byPlace, overdrawn, those);
     }

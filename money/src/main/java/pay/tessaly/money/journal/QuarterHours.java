@@ -24,6 +24,8 @@ public final class QuarterHours implements Encodable {
     /** For one answer, which is read on the shard's reactor in one go. */
     private static final int MAX_RECORDS = 10_000;
 
+    private static final int MAX_SKIPPED = 100;
+
     private final ShardHistory history;
     private final Journal journal;
     private final TimeSeries starts;
@@ -85,8 +87,11 @@ public final class QuarterHours implements Encodable {
 
     /** A copy, for a quarter hour's start that is after every uncounted entry. */
     private Map<String, Standing> at(long timeMs) {
+        return before(starts.firstFrom(timeMs));
+    }
+
+    private Map<String, Standing> before(long number) {
         Map<String, Standing> all = new TreeMap<>();
-        long number = starts.firstFrom(timeMs);
         if (number == starts.size()) {
             Encodable latest = out -> Standing.writeAll(now(), out);
             Standing.addAll(new Decoder(latest.toBytes()), all);
@@ -141,6 +146,58 @@ public final class QuarterHours implements Encodable {
             return true;
         });
         return answer(opening, closing, next[0]);
+    }
+
+    /**
+     * Gives what is to be added to the answers of {@link #between}, in their form, so that the entries whose gateways only a hash
+     * tells count at those. It reads the quarter hours that have any.
+     *
+     * @param gateways how many the hash chooses among
+     */
+    public Encodable sortBetween(long fromMs, long toMs, long position, int gateways) {
+        Map<String, Standing> opening = new TreeMap<>();
+        Map<String, Standing> closing = new TreeMap<>();
+        var entries = new EntryScan(history);
+        long[] next = {0};
+        int[] left = {MAX_RECORDS};
+        history.scan(position == 0 ? journal.positionBefore(fromMs) : position, item -> {
+            if (left[0]-- == 0) {
+                next[0] = item.position();
+                return false;
+            }
+            if (item.kind() == Stored.QUARTER_HOUR) {
+                long wanted = firstUnsorted(TimeSeries.Point.of(item).number(), toMs);
+                next[0] = wanted == item.position() ? 0 : wanted;
+                return wanted == item.position();
+            }
+            PostedEntry posted = EntryRecord.isEntry(item) ? entries.read(item) : null;
+            if (posted != null && posted.postedAtMs() >= fromMs && posted.postedAtMs() < toMs) {
+                Entry entry = posted.entry();
+                GatewayFunds.placeOf(entry, gateways).ifPresent(place -> {
+                    Standing.in(opening, entry.currency()).count(entry);
+                    Standing.in(closing, entry.currency()).at(place + 1).count(entry);
+                });
+            }
+            return posted == null || posted.postedAtMs() < toMs;
+        });
+        return answer(opening, closing, next[0]);
+    }
+
+    /** The position of the first quarter hour from this one on that may have such entries, or 0 if the period has none. */
+    private long firstUnsorted(long from, long toMs) {
+        long end = starts.firstFrom(toMs);
+        for (long number = from; number < end; number++) {
+            Map<String, Standing> opening = before(number);
+            if (number == from + MAX_SKIPPED
+                    || before(number + 1).entrySet().stream()
+                            .anyMatch(each -> !each.getValue()
+                                    .at(0)
+                                    .hasMovedLike(
+                                            Standing.in(opening, each.getKey()).at(0)))) {
+                return starts.get(number).record().position();
+            }
+        }
+        return 0;
     }
 
     private static Encodable answer(Map<String, Standing> opening, Map<String, Standing> closing, long next) {

@@ -124,7 +124,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         for (Entry entry : post.entries()) {
             number++;
             if (number == mark + 1) {
-                pending.post(entry, nowMs);
+                pending.post(journal.gatewayFunds().named(entry), nowMs);
                 mark = number;
             }
         }

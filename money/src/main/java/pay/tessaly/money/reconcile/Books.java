@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -30,6 +31,12 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
             case OneStepSaga payout -> payout.gateway();
             case null, default -> GatewayNumber.BY_HASH;
         };
+    }
+
+    default Funding returnedToSources(OperationRef parent) {
+        return this instanceof CheckoutBooks checkouts && level().atLeast(FeatureLevel.V0_6)
+                ? checkouts.shard().refundable().returnedToSources(parent.owner(), sellerOf(parent))
+                : Funding.NONE;
     }
 
     /** Of the operation that it is about. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Declines.Row;
@@ -123,7 +124,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
         OperationRef ref = decline.ref();
         String seller = row.seller().isEmpty() ? state.books().sellerOf(ref) : row.seller();
         boolean isSilent = state.books().stepOf(ref) != null || mayAwaitSagas();
-        state.record(Movement.failureOf(decline), ref, seller, row.gateway(), isSilent, nowMs);
+        state.record(Movement.failureOf(decline), ref, seller, row.gateway(), isSilent, Funding.NONE, nowMs);
         declines().save(decline, Row.TAKEN_UNPOSTED);
     }
 

@@ -8,6 +8,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.SagaStateMachine;
@@ -20,15 +21,25 @@ import pay.tessaly.money.saga.SagaStateMachine;
  * @param transfer the id of the refund or payout that failed, and since V0_5 of the payout that came back. Otherwise it is empty
  * @param isSilent whether it is the failure of an operation whose saga took only the decline. That saga's event says it all.
  *     In a restored shard it may also await its saga
+ * @param funding what the ledger gave back to the sources of a failed capture, or took again for a failed refund. Since V0_6
  */
 public record LateFact(
-        int shard, int series, int number, Booked booked, long bookedAtMs, String transfer, boolean isSilent)
+        int shard,
+        int series,
+        int number,
+        Booked booked,
+        long bookedAtMs,
+        String transfer,
+        boolean isSilent,
+        Funding funding)
         implements Encodable {
     /** In the binary form it comes before the transfer, and no id is this long. */
     private static final int SILENT = 126;
 
     /** Its block comes before the time, which is never as small as the block's mark. */
     private static final int RETURNED_PAYOUT = 1;
+
+    private static final int FUNDING = 2;
 
     /**
      * The history's key, which is also its event's. An id is unique only at its own gateway, so from V0_4 the key also has the
@@ -126,6 +137,7 @@ public record LateFact(
         boolean isFailure = booked.movement().type().isFailure();
         TaggedFields.writeIfAny(out)
                 .text(RETURNED_PAYOUT, isFailure ? "" : transfer)
+                .nested(FUNDING, funding.orNull())
                 .end();
         out.number(bookedAtMs);
         if (isFailure) {
@@ -138,15 +150,28 @@ public record LateFact(
         int shard = in.count();
         int number = in.count();
         Booked booked = Booked.read(in);
-        String returned = TaggedFields.readIfAny(in, RETURNED_PAYOUT).text(RETURNED_PAYOUT);
+        TaggedFields fields = TaggedFields.readIfAny(in, FUNDING);
+        String returned = fields.text(RETURNED_PAYOUT);
         long bookedAtMs = in.number();
         boolean isFailure = booked.movement().type().isFailure();
         boolean isSilent = isFailure && in.skipIf(SILENT);
-        return new LateFact(shard, series, number, booked, bookedAtMs, isFailure ? in.text() : returned, isSilent);
+        return new LateFact(
+                shard,
+                series,
+                number,
+                booked,
+                bookedAtMs,
+                isFailure ? in.text() : returned,
+                isSilent,
+                Funding.in(fields, FUNDING));
     }
 
     LateFact announced(String seller, long nowMs) {
         var named = new Booked(booked.movement(), booked.checkout(), seller, booked.gateway());
-        return new LateFact(shard, series, number, named, nowMs, transfer, false);
+        return new LateFact(shard, series, number, named, nowMs, transfer, false, funding);
+    }
+
+    LateFact with(Funding shares) {
+        return new LateFact(shard, series, number, booked, bookedAtMs, transfer, isSilent, shares);
     }
 }

@@ -21,6 +21,7 @@ import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.saga.Decline;
@@ -80,13 +81,13 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
             case ReconcileCommand.Reinstate record -> reinstate(record, nowMs);
             case ReconcileCommand.BookRow(Movement row, int gateway) -> book(row, gateway, nowMs);
             case ReconcileCommand.ResolveUnknown asked ->
-                breaks.audited(asked.number(), books.effects(), () -> resolveUnknown(asked, nowMs));
+                breaks.audited(asked.number(), books.effects(), () -> unknownFailures.resolveUnknown(asked, nowMs));
             case ReconcileCommand.FailedElsewhere(Movement failure) -> {
                 unknownFailures.bookedElsewhere(failure, nowMs);
                 yield Verdict.OK;
             }
             case ReconcileCommand.PairResolved(int number) -> {
-                pairResolved(requireNonNull(breaks.find(number)), nowMs);
+                unknownFailures.pairResolved(requireNonNull(breaks.find(number)), nowMs);
                 yield Verdict.OK;
             }
             case ReconcileCommand.Told(int count) -> {
@@ -139,55 +140,9 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         return told;
     }
 
-    /** Answers with the break as it now is. */
-    private Reply resolveUnknown(ReconcileCommand.ResolveUnknown asked, long nowMs) {
-        Break found = breaks.find(asked.number());
-        if (found == null) {
-            return Verdict.NOT_FOUND;
-        }
-        Difference known = Breaks.asTold(found, asked);
-        if (known == null) {
-            return Reply.of(found);
-        }
-        boolean mayBeFailure = keepsDeclines() && !known.amounts().isEmpty();
-        if (mayBeFailure && unknownFailures.isBooked(known)) {
-            withdraw(found.number(), nowMs);
-        } else {
-            Sums cleared = new Sums();
-            breaks.resolveUnknown(found, known, asked, cleared, nowMs);
-            countOnBothSides(cleared);
-            if (mayBeFailure) {
-                unknownFailures.await(known.either(), known.owner(), found.number());
-            }
-        }
-        return Reply.of(requireNonNull(breaks.find(found.number())));
-    }
-
-    /** Whether it is an unknown row's, and has moved money that a failure's booking wouldn't take back. */
+    /** See {@link UnknownFailures#isUnpaired}. */
     public boolean isUnpaired(Break found) {
-        Difference row = found.difference();
-        return row.cause() == Difference.Cause.UNKNOWN_ROW
-                && !row.amounts().isEmpty()
-                && !unknownFailures.awaits(row.either(), row.owner(), found.number());
-    }
-
-    private void pairResolved(Break found, long nowMs) {
-        if (!isUnpaired(found) || !books.ownership().owns(found.subject())) {
-            return;
-        }
-        Difference row = found.difference();
-        if (unknownFailures.isBooked(row)) {
-            withdraw(found.number(), nowMs);
-        } else {
-            unknownFailures.await(row.either(), row.owner(), found.number());
-        }
-    }
-
-    /** An unknown row has turned out to be a failure that is booked. */
-    void withdraw(int breakNumber, long nowMs) {
-        Sums cleared = new Sums();
-        breaks.withdraw(breakNumber, cleared, nowMs);
-        countOnBothSides(cleared);
+        return unknownFailures.isUnpaired(found);
     }
 
     private Reply reinstate(ReconcileCommand.Reinstate record, long nowMs) {
@@ -261,7 +216,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         }
     }
 
-    private void countOnBothSides(Sums cleared) {
+    void countOnBothSides(Sums cleared) {
         atGateway.add(cleared);
         inLedger.add(cleared);
     }
@@ -284,24 +239,27 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         return Verdict.OK;
     }
 
-    private boolean keepsDeclines() {
+    boolean keepsDeclines() {
         return books.level().atLeast(FeatureLevel.V0_4);
     }
 
     /** Books a fact that fits now. */
     void post(Movement fact, OperationRef parent, long nowMs) {
         String seller = books.sellerOf(parent);
+        Funding before = books.returnedToSources(parent);
         long excess = books.book(fact, parent, nowMs);
+        Funding after = books.returnedToSources(parent);
+        Funding funding = after.beyond(before).plus(before.beyond(after));
         ShardHistory.Item listed = LateFact.find(history, OperationName.of(parent, fact.id()), books.shard());
         boolean mayWait = fact.type().isFailure() && failures.awaitsEndOfSaga(parent);
         if (listed == null) {
-            record(fact, parent, seller, books.gatewayOf(parent), mayWait, nowMs);
+            record(fact, parent, seller, books.gatewayOf(parent), mayWait, funding, nowMs);
         } else {
             LateFact unposted = LateFact.read(listed.value());
             boolean isUntold = inheritedFailures.containsKey(listed.key())
                     || (unposted.shard() == shard && unposted.number() > factsTold());
             if (unposted.isSilent() && !(mayWait && isUntold)) {
-                announce(listed.key(), unposted, seller, nowMs);
+                announce(listed.key(), unposted.with(funding), seller, nowMs);
             }
         }
         if (excess > 0) {
@@ -358,7 +316,13 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     }
 
     void record(
-            Movement fact, OperationRef parent, String seller, GatewayNumber gateway, boolean isSilent, long nowMs) {
+            Movement fact,
+            OperationRef parent,
+            String seller,
+            GatewayNumber gateway,
+            boolean isSilent,
+            Funding funding,
+            long nowMs) {
         boolean namesTransfer = fact.type().isFailure()
                 ? parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND
                 : fact.type() == Movement.Type.PAYOUT_RETURN && books.level().atLeast(FeatureLevel.V0_5);
@@ -367,6 +331,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 0,
                 namesTransfer ? parent.part() : "",
                 isSilent,
+                funding,
                 nowMs);
         if (fact.type().isFailure()) {
             OperationName name = OperationName.of(parent, fact.id());
@@ -415,7 +380,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                                 .at(source),
                         nowMs);
             }
-            record(new Booked(row, "", "", source), gateway, "", false, nowMs);
+            record(new Booked(row, "", "", source), gateway, "", false, Funding.NONE, nowMs);
         }
         return Verdict.OK;
     }
@@ -425,9 +390,9 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 && LateFact.find(history, OperationName.of(parent, fact.id()), books.shard()) == null;
     }
 
-    private void record(Booked fact, int gateway, String transfer, boolean isSilent, long nowMs) {
+    private void record(Booked fact, int gateway, String transfer, boolean isSilent, Funding funding, long nowMs) {
         lateFacts++;
-        var listed = new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent);
+        var listed = new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent, funding);
         long position = history.append(Stored.LATE_FACT, listed.key(gateway, books.level()), listed);
         history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }

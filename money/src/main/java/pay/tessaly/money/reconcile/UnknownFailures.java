@@ -7,7 +7,9 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.OperationName;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.Verdict;
 
 /**
  * Pairs unknown rows with the failures that they turn out to be, since V0_4. A failure has no record that a row must match, so
@@ -53,7 +55,7 @@ record UnknownFailures(ShardHistory history, Reconciliation state) {
             if (name.storedAt(books.level()).payout().isEmpty()
                     || books.nameOf(requireNonNull(state.breaks().find(number)).difference())
                             .equals(name)) {
-                state.withdraw(number, nowMs);
+                withdraw(number, nowMs);
             }
         }
     }
@@ -69,6 +71,57 @@ record UnknownFailures(ShardHistory history, Reconciliation state) {
             bookedHere(
                     new Movement(failure.id(), failure.type(), failure.currency(), failure.amount(), ""), name, nowMs);
         }
+    }
+
+    /** Answers with the break as it now is. */
+    Reply resolveUnknown(ReconcileCommand.ResolveUnknown asked, long nowMs) {
+        Break found = state.breaks().find(asked.number());
+        if (found == null) {
+            return Verdict.NOT_FOUND;
+        }
+        Difference known = Breaks.asTold(found, asked);
+        if (known == null) {
+            return Reply.of(found);
+        }
+        boolean mayBeFailure = state.keepsDeclines() && !known.amounts().isEmpty();
+        if (mayBeFailure && isBooked(known)) {
+            withdraw(found.number(), nowMs);
+        } else {
+            Sums cleared = new Sums();
+            state.breaks().resolveUnknown(found, known, asked, cleared, nowMs);
+            state.countOnBothSides(cleared);
+            if (mayBeFailure) {
+                await(known.either(), known.owner(), found.number());
+            }
+        }
+        return Reply.of(requireNonNull(state.breaks().find(found.number())));
+    }
+
+    /** Whether it is an unknown row's, and has moved money that a failure's booking wouldn't take back. */
+    boolean isUnpaired(Break found) {
+        Difference row = found.difference();
+        return row.cause() == Difference.Cause.UNKNOWN_ROW
+                && !row.amounts().isEmpty()
+                && !awaits(row.either(), row.owner(), found.number());
+    }
+
+    void pairResolved(Break found, long nowMs) {
+        if (!isUnpaired(found) || !state.books().ownership().owns(found.subject())) {
+            return;
+        }
+        Difference row = found.difference();
+        if (isBooked(row)) {
+            withdraw(found.number(), nowMs);
+        } else {
+            await(row.either(), row.owner(), found.number());
+        }
+    }
+
+    /** An unknown row has turned out to be a failure that is booked. */
+    private void withdraw(int breakNumber, long nowMs) {
+        Sums cleared = new Sums();
+        state.breaks().withdraw(breakNumber, cleared, nowMs);
+        state.countOnBothSides(cleared);
     }
 
     /** Those at which a failure with these terms is booked. */

@@ -46,6 +46,9 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives what {@link QuarterHours#between} does. Since V0_5. */
     record Period(long fromMs, long toMs, long position) implements LedgerQuery {}
 
+    /** Gives what {@link QuarterHours#sortBetween} does. Since V0_6. */
+    record SortPeriod(long fromMs, long toMs, long position, int gateways) implements LedgerQuery {}
+
     /** Gives {@link Journal#closedBeforeMs}. */
     record ClosedBefore() implements LedgerQuery {}
 
@@ -92,6 +95,8 @@ public sealed interface LedgerQuery extends Encodable {
             case TotalsAtEndOf(long day) -> Reply.of(out -> Journal.writeTotals(journal.shardTotalsAtEndOf(day), out));
             case Period(long fromMs, long toMs, long position) ->
                 Reply.of(journal.quarterHours().between(fromMs, toMs, position));
+            case SortPeriod(long fromMs, long toMs, long position, int gateways) ->
+                Reply.of(journal.quarterHours().sortBetween(fromMs, toMs, position, gateways));
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
             case FundsOf(String checkout, String seller) -> {
                 Funds funds = ledger.pending().find(checkout, seller);
@@ -139,6 +144,8 @@ public sealed interface LedgerQuery extends Encodable {
                 out.number(60).number(fromMs).number(toMs).number(position);
             case PayoutsOfRun(String run, String currency, int row, int limit) ->
                 out.number(61).text(run).text(currency).number(row).number(limit);
+            case SortPeriod(long fromMs, long toMs, long position, int gateways) ->
+                out.number(65).number(fromMs).number(toMs).number(position).number(gateways);
             case ClosedBefore() -> out.number(10);
             case FundsOf(String checkout, String seller) ->
                 out.number(30).text(checkout).text(seller);
@@ -170,6 +177,7 @@ public sealed interface LedgerQuery extends Encodable {
             case 32 -> new Accounts(in.text(), in.flag(), in.count(), in.count());
             case 33 -> new RunPreview(in.count(), Terms.read(in));
             case 61 -> new PayoutsOfRun(in.text(), in.text(), in.count(), in.count());
+            case 65 -> new SortPeriod(in.number(), in.number(), in.number(), in.count());
             case 60 -> new Period(in.number(), in.number(), in.number());
             default -> throw MalformedException.unknown("ledger query", tag);
         };

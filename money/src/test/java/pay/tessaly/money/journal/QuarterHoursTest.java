@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.ledger.Desk;
+import pay.tessaly.money.saga.GatewayNumber;
 
 class QuarterHoursTest {
     private static final int ENTRIES = 30_000;
@@ -63,6 +65,40 @@ class QuarterHoursTest {
                 assertThat(end.totals().balance(Account.PAYABLE)).isEqualTo(after);
                 assertThat(sold(end).subtract(sold(start))).isEqualTo(after.subtract(before));
             }
+        }
+    }
+
+    @Test
+    void salesThatNameNoGatewayAreSortedInAnyPeriod() {
+        var random = new Random(1);
+        var journal = new Journal(new Desk(), Balances.IN_MEMORY);
+        List<Sale> unnamed = new ArrayList<>();
+        long nowMs = START_MS;
+        for (int i = 0; i < ENTRIES; i++) {
+            journal.upgrade(i < 12_000 ? FeatureLevel.V0_4 : FeatureLevel.V0_5);
+            nowMs += random.nextInt(120_000);
+            var entry = new Entry(EntryKind.SALE, "s", "USD", Split.whole(1 + i), "c" + i, "", "op");
+            boolean isNamed = i >= 12_000 && i % 4000 != 0;
+            journal.post(isNamed ? entry.at(GatewayNumber.of(1)) : entry, nowMs);
+            if (!isNamed) {
+                unnamed.add(new Sale(nowMs, "USD", 1 + i));
+            }
+        }
+        for (int i = 0; i < 40; i++) {
+            long fromMs = START_MS + QuarterHours.MS * random.nextLong(-9, 2000);
+            long toMs = fromMs + QuarterHours.MS * random.nextLong(1, 2000);
+            Map<String, Standing> opening = new TreeMap<>();
+            long position = 0;
+            do {
+                var answer = new Decoder(journal.quarterHours()
+                        .sortBetween(fromMs, toMs, position, 2)
+                        .toBytes());
+                Standing.addAll(answer, opening);
+                Standing.addAll(answer, new TreeMap<>());
+                position = answer.number();
+            } while (position != 0);
+            assertThat(sold(Standing.in(opening, "USD")))
+                    .isEqualTo(soldBefore(toMs, "USD", unnamed).subtract(soldBefore(fromMs, "USD", unnamed)));
         }
     }
 

@@ -1,6 +1,8 @@
 package pay.tessaly.simulation.carts;
 
 import java.math.BigInteger;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -178,13 +180,26 @@ final class LegModel {
             requireShare(balance(TAX), number(sold, "tax"), kept, number(sold, "amount"), 1);
             return;
         }
-        long movedFee = number(sold, "fee") - sum(standing, "fee") - balance(FEES);
-        long movedTax = number(sold, "tax") - sum(standing, "tax") - balance(TAX);
+        long movedFee = number(sold, "fee") - returnedBy(standing, "fee") - balance(FEES);
+        long movedTax = number(sold, "tax") - returnedBy(standing, "tax") - balance(TAX);
         require(balance(FEES) >= 0 && balance(TAX) >= 0, "has given back more fee or tax than it had");
         require(movedFee + movedTax + movedShare == moved, "should have moved " + moved + " to the platform");
         // A part that is won and a seller who bears less each round once.
         requireShare(movedFee, number(allocation, "fee"), moved, Math.max(1, allocated), 2);
         requireShare(movedTax, number(allocation, "tax"), moved, Math.max(1, allocated), 2);
+    }
+
+    /** The refund of all the rest returns all that it doesn't state, even if its own amount has no room for that. */
+    private long returnedBy(List<JsonNode> standing, String part) {
+        JsonNode last = standing.stream()
+                .max(Comparator.comparing(
+                        each -> Instant.parse(each.path("created_at").asString())))
+                .orElse(Orders.object());
+        JsonNode asked = requestOf(last);
+        boolean hasGivenWay = isChosen(last) && balance(part.equals("fee") ? FEES : TAX) != 0;
+        return sum(standing, "amount") == number(sold, "amount") && !asked.has(part) && !hasGivenWay
+                ? number(sold, part)
+                : sum(standing, part);
     }
 
     private void requireTendersInProportion(List<JsonNode> parts, JsonNode whole) {

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.money.journal.Split;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.World;
@@ -55,6 +56,40 @@ class GatewayFundsTest {
         shop.sell(2, "s", 1000);
         shop.sell(1, "s", 10);
         assertThat(shop.payOut("s", 1000).text("gateway")).isEqualTo("gateway-2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 30, 60, 90, 120})
+    void payoutsThatStartTogetherOverdrawNoGateway(int runAheadMs) {
+        var shop = new TwoPayers();
+        for (String seller : SELLERS) {
+            shop.sell(2, seller, 400);
+            shop.sell(1, seller, 600);
+        }
+        shop.addRow(1, "bank-transfers", -6200);
+        shop.addRow(2, "bank-transfers", 6200);
+        if (runAheadMs >= 0) {
+            shop.call("PUT", "/v1/payout-runs/r", "{'currency':'USD'}");
+            shop.time.passMs(runAheadMs);
+        }
+        SELLERS.forEach(seller -> shop.world
+                .client()
+                .insist(
+                        "PUT",
+                        "/v1/sellers/" + seller + "/payouts/p",
+                        "{\"currency\": \"USD\", \"amount\": 1000}",
+                        _ -> {}));
+        shop.time.passMs(20_000);
+        assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void aRunListsWhatIsAboveTheLargestPayout() {
+        var shop = new TwoPayers();
+        shop.sell(1, "s", Split.MAX_AMOUNT);
+        shop.sell(1, "s", 7);
+        shop.startRun("r");
+        assertThat(shop.run("r")).isEqualTo("completed " + Split.MAX_AMOUNT + ", too_large 7");
     }
 
     @Test

@@ -115,6 +115,23 @@ final class TwoPayers {
                 .asLong();
     }
 
+    JsonNode summary() {
+        return world.client()
+                .get("/v1/ledger-summary?from=2027-01-01&to=2027-02-01")
+                .at("/currencies/0");
+    }
+
+    /** Has the first gateway do something to its latest operation of this type. */
+    void tell(String control, OperationType type) {
+        String operation = gateway(1).operations().stream()
+                .filter(each -> each.type() == type)
+                .toList()
+                .getLast()
+                .id();
+        gateway(1).control("POST", "/sim/" + control, "{\"operation\": \"" + operation + "\"}");
+        time.passMs(15_000);
+    }
+
     /** On the latest build. */
     void restartAll() {
         world.machines().forEach(Machine::kill);

@@ -1,0 +1,126 @@
+package pay.tessaly.backoffice.payouts;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.journal.GatewayChoice;
+import pay.tessaly.money.journal.Holdings;
+import pay.tessaly.money.saga.Reply;
+
+/**
+ * A place in the home shard's queue, from before a reading of the gateways' funds until the payouts that rely on it are committed.
+ * Of two shards that want the same money, the later therefore sees the other's payout, or its place.
+ */
+public final class FundsTicket {
+    private static final long POLL_MS = 20;
+
+    private final Reactor reactor;
+    private final int shard;
+    private final String currency;
+    private final long amount;
+    private final String id;
+    private final long giveUpMs;
+
+    public FundsTicket(Reactor reactor, int shard, String currency, long amount) {
+        this.reactor = reactor;
+        this.shard = shard;
+        this.currency = currency;
+        this.amount = amount;
+        Placement placement = reactor.view().newest();
+        boolean isNeeded = OtherHoldings.matter(placement)
+                && placement.featureLevel().atLeast(FeatureLevel.V0_6)
+                && placement.shards(ShardKinds.LEDGER).size() > 1;
+        id = isNeeded ? Long.toHexString(reactor.loop().random().nextLong()) : "";
+        giveUpMs = reactor.loop().nowMs() + OtherHoldings.PATIENCE_MS;
+    }
+
+    /**
+     * For a single payout. It waits while those ahead may empty its gateway.
+     *
+     * @param then gets the other shards' holdings without all that is ahead, or null if they aren't known in time
+     */
+    public void read(String seller, Consumer<@Nullable Holdings> then) {
+        ask(
+                () -> then.accept(null),
+                ahead -> OtherHoldings.read(reactor, shard, currency, elsewhere -> {
+                    if (ahead == 0 || elsewhere == null) {
+                        then.accept(elsewhere);
+                    } else {
+                        readUnlessContested(seller, elsewhere, ahead, then);
+                    }
+                }));
+    }
+
+    private void readUnlessContested(String seller, Holdings elsewhere, long ahead, Consumer<@Nullable Holdings> then) {
+        reactor.router()
+                .read(
+                        shard,
+                        new Query.OfFinance(FinanceQuery.Subject.FUNDS_FOR_SELLER.of(seller, currency)),
+                        0,
+                        answer -> {
+                            Decoder own = answer instanceof Answer.Ok ok ? Reply.valueOf(ok.body()) : null;
+                            if (own == null
+                                    || new GatewayChoice(Holdings.read(own), elsewhere, (int) own.number(), amount)
+                                            .isContestedBy(ahead)) {
+                                reactor.loop().schedule(POLL_MS, () -> read(seller, then));
+                            } else {
+                                then.accept(elsewhere.lessAtEach(ahead));
+                            }
+                        });
+    }
+
+    /** For a step of a run, whose amount isn't known beforehand. */
+    void awaitFront(Runnable then, Runnable giveUp) {
+        ask(giveUp, ahead -> {
+            if (ahead == 0) {
+                then.run();
+            } else {
+                reactor.loop().schedule(POLL_MS, () -> awaitFront(then, giveUp));
+            }
+        });
+    }
+
+    private void ask(Runnable giveUp, LongConsumer ahead) {
+        if (id.isEmpty()) {
+            ahead.accept(0);
+            return;
+        }
+        send(amount, answer -> {
+            if (answer instanceof Answer.Ok ok && reactor.loop().nowMs() < giveUpMs) {
+                ahead.accept(Reply.valueOf(ok.body()).number());
+            } else {
+                giveUp.run();
+            }
+        });
+    }
+
+    public void leaveWhen(BooleanSupplier isOver) {
+        if (id.isEmpty()) {
+            return;
+        }
+        if (isOver.getAsBoolean()) {
+            send(0, _ -> {});
+        } else {
+            reactor.loop().schedule(POLL_MS, () -> leaveWhen(isOver));
+        }
+    }
+
+    private void send(long wanted, Consumer<Answer> then) {
+        int home = reactor.view()
+                .newest()
+                .shards(ShardKinds.LEDGER)
+                .get(Finance.HOME)
+                .id();
+        reactor.router().read(home, new Query.OfFinance(FinanceQuery.queue(id, shard, currency, wanted)), 0, then);
+    }
+}

@@ -1,0 +1,45 @@
+package pay.tessaly.simulation.finance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.simulation.world.Client;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Wires;
+import tools.jackson.databind.JsonNode;
+
+class AllocationTest {
+    @Test
+    void aBalanceThatIsReadAfterItsAnswerHasItsCredit() {
+        var shop = new TwoPayers();
+        for (int seller = 0; seller < 12; seller++) {
+            shop.sell(1, "s" + seller, 1000);
+            shop.tell("chargebacks", OperationType.CAPTURE);
+        }
+        Set<Machine> apart = Set.copyOf(shop.world.machines().subList(0, 2));
+        shop.world.wires().add(new Wires.Trouble(apart, apart, 0, 300, false));
+        Client client = shop.world.client();
+        List<Long> balances = new ArrayList<>();
+        for (JsonNode fact : client.get("/v1/late-facts").path("late_facts")) {
+            String account = "/v1/accounts/seller:" + fact.path("seller").asString() + ":payable?currency=USD";
+            client.insist(
+                    "PUT",
+                    "/v1/late-facts/" + fact.path("id").asString() + "/allocation",
+                    "{\"platform_share\": 1000}",
+                    _ -> IntStream.range(0, 5)
+                            .forEach(_ -> client.insist(
+                                    "GET",
+                                    account,
+                                    "",
+                                    read -> balances.add(
+                                            read.body().path("balance").asLong()))));
+        }
+        shop.time.passMs(30_000);
+        assertThat(balances).hasSize(60).containsOnly(1000L);
+    }
+}
