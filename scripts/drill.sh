@@ -408,8 +408,7 @@ drill_take_over() {
   start_nodes 1 2 3
   for node in 1 2 3; do await "n$node is ready" is_ready "$node"; done
   note "ready"
-  # It asks to be run again while a feed is still being read.
-  await "it is promoted" "$tpay" promote --url "$(url 1)" >>"$folder/restore.log"
+  "$tpay" promote --url "$(url 1)" >>"$folder/restore.log"
   note "promoted"
   require_load
   # Nothing is accepted during the outage, so only the audit counts.

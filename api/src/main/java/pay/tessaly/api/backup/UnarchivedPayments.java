@@ -25,8 +25,9 @@ final class UnarchivedPayments {
         long askedForMs = nowMs - firstAskedMs.accumulateAndGet(nowMs, Math::min);
         Standing.read(exchange, standing -> {
             if (standing.lagMs() > askedForMs) {
-                throw Problem.unavailable("the gateways' feeds are being compared with the archive; if one is down,"
-                        + " decide with `tpay promote --recover` or `--no-recover`");
+                throw Problem.unavailable(
+                        "the gateways' feeds are being compared with the archive (at step " + standing.feedProgress()
+                                + "); if one is down," + " decide with `tpay promote --recover` or `--no-recover`");
             }
             new AllShards(exchange)
                     .survey(

@@ -1,7 +1,10 @@
 package pay.tessaly.cli.backup;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,9 +25,7 @@ public final class PromoteCommand extends RemoteCommand implements Callable<Inte
 
     @Override
     public Integer call() throws InterruptedException {
-        JsonNode answer = remote().send(
-                        "POST", "/v1/restore/promote", recovers == null ? "" : "{\"recover\": " + recovers + "}")
-                .json();
+        JsonNode answer = promote();
         output.say(answer, answer.path("stage").asString().equals("replaying") ? """
                 This cluster is the live one. It books what the gateway shows, and makes no new payment yet.
                 Its backup or archive may lack payments, so see that every old node is stopped, and the gateways' keys are replaced.
@@ -32,5 +33,22 @@ public final class PromoteCommand extends RemoteCommand implements Callable<Inte
                 Add any gateway that it lacks, and name them all with `tpay recover --gateways`.
                 Have your services send their requests since then again, with the same ids. Then run `tpay recover`.""" : "This cluster is the live one.");
         return 0;
+    }
+
+    /** A refusal that waits for the feeds says how far they are, so it asks again for as long as that changes. */
+    private JsonNode promote() throws InterruptedException {
+        String body = recovers == null ? "" : "{\"recover\": " + recovers + "}";
+        Set<String> heard = new HashSet<>();
+        while (true) {
+            try {
+                return remote().send("POST", "/v1/restore/promote", body).json();
+            } catch (CommandFailure failure) {
+                String why = String.valueOf(failure.getMessage());
+                if (!why.matches(".*(feeds are being compared|is reading the feeds).*") || !heard.add(why)) {
+                    throw failure;
+                }
+                System.err.println("The gateways' feeds are still being read.");
+            }
+        }
     }
 }

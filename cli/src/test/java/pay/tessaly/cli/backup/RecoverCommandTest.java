@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,7 +57,27 @@ class RecoverCommandTest {
         assertThat(said).contains("`tpay resume checkouts`").doesNotContain("Payments are resumed");
     }
 
+    /** One call is given up after 20 s. */
+    @Test
+    void aPromotionWaitsForFeedsThatMakeProgress() throws IOException, InterruptedException {
+        List<Instant> asked = new CopyOnWriteArrayList<>();
+        String said = run("promote", exchange -> {
+            asked.add(Instant.now());
+            if (asked.getLast().isAfter(asked.getFirst().plusSeconds(22))) {
+                StubNode.answer(exchange, 200, "{\"stage\": \"live\"}");
+            } else {
+                StubNode.answer(exchange, 503, """
+    {"status": 503, "code": "unavailable", "retriable": true, "detail": "the gateways' feeds are being compared (at step %d)"}""".formatted(asked.size()));
+            }
+        });
+        assertThat(said).contains("is the live one");
+    }
+
     private static String recover(HttpHandler cluster) throws IOException, InterruptedException {
+        return run("recover", cluster);
+    }
+
+    private static String run(String name, HttpHandler cluster) throws IOException, InterruptedException {
         try (StubNode node = new StubNode(cluster)) {
             String java = ProcessHandle.current().info().command().orElseThrow();
             var command = new ProcessBuilder(
@@ -64,7 +85,7 @@ class RecoverCommandTest {
                     "-cp",
                     System.getProperty("java.class.path"),
                     Main.class.getName(),
-                    "recover",
+                    name,
                     "--url=" + node.url());
             command.environment().put("TPAY_KEY", "key");
             Process recover = command.redirectErrorStream(true).start();

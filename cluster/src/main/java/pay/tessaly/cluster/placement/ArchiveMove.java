@@ -19,6 +19,9 @@ public final class ArchiveMove {
     /** The stores that have yet to record that another archive has taken their place, one a line. */
     private static final String LEFT = ArchiveSetting.NAME + "-left";
 
+    /** A setting of the last epoch that began on history which the archive had. Any other copies all, also one that release 0.5 began. */
+    private static final String CONTINUED = ArchiveSetting.NAME + "-continued";
+
     private static final int MAX_LEFT = 16;
 
     private ArchiveMove() {}
@@ -38,23 +41,29 @@ public final class ArchiveMove {
         return changes;
     }
 
-    /** Null unless a new archive began with the present epoch. */
-    private static @Nullable ArchiveSetting start(Placement placement, ArchiveSetting.Stage ifAt) {
-        ArchiveSetting now = ArchiveSetting.of(placement);
-        ArchiveSetting start = ArchiveSetting.under(START, placement);
-        return now != null && start != null && now.stage() == ifAt && now.epoch() == start.epoch() ? start : null;
+    /** The change for an epoch whose store has the history already. */
+    public static Map<String, String> continuing(ArchiveSetting setting) {
+        return Map.of(ArchiveSetting.NAME, setting.value(), CONTINUED, setting.value());
+    }
+
+    private static @Nullable ArchiveSetting inEpochOf(ArchiveSetting now, String name, Placement placement) {
+        ArchiveSetting noted = ArchiveSetting.under(name, placement);
+        return noted != null && noted.epoch() == now.epoch() ? noted : null;
     }
 
     /** The new archive that begins as soon as the uploads to the last have ended, if any. */
     public static @Nullable ArchiveSetting upcoming(Placement placement) {
-        return start(placement, ArchiveSetting.Stage.OPENING);
+        ArchiveSetting now = ArchiveSetting.of(placement);
+        return now != null && now.stage() == ArchiveSetting.Stage.OPENING ? inEpochOf(now, START, placement) : null;
     }
 
     /** Whether the archive is so new that nothing which its store had before can be relied on. */
     public static boolean isCopying(Placement placement) {
         ArchiveSetting now = ArchiveSetting.of(placement);
-        return (now != null && now.stage() == ArchiveSetting.Stage.COPYING)
-                || start(placement, ArchiveSetting.Stage.CATCHING_UP) != null;
+        return now != null
+                && (now.stage() == ArchiveSetting.Stage.COPYING
+                        || (now.stage() == ArchiveSetting.Stage.CATCHING_UP
+                                && inEpochOf(now, CONTINUED, placement) == null));
     }
 
     /** Their addresses, the latest first. */

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.placement;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,12 @@ public final class ArchivedSettings {
     public Placement lastToShow(Placement placement) {
         Placement last = stored;
         return last == null || !isPromised(placement) || covers(last, placement) ? placement : last;
+    }
+
+    /** Whether a restore would bring back some part of this placement. */
+    public boolean keeps(Placement placement, Predicate<Placement> hasIt) {
+        Placement last = stored;
+        return (last != null && hasIt.test(last)) || !isPromised(placement);
     }
 
     public static boolean covers(@Nullable Placement stored, Placement placement) {

@@ -34,6 +34,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Outcome;
@@ -167,6 +168,14 @@ public final class CheckoutLeader extends SagaLeader {
         OrderPlacement.Choice choice = placement.admit(submit.id(), submit.order(), orchestrator.level());
         if (choice.refusal() != null) {
             return new Decision.AnswerNow(choice.refusal());
+        }
+        int newest = choice.place();
+        for (PaymentMethod method : submit.order().paymentMethods()) {
+            newest = Math.max(newest, method.place());
+        }
+        Answer tooNew = screen.refusalIfUnarchived(newest);
+        if (tooNew != null) {
+            return new Decision.AnswerNow(tooNew);
         }
         boolean isUsual = submit.order().paymentMethods().isEmpty()
                 && choice.place()

@@ -44,6 +44,16 @@ abstract class SagaScreen<C extends Command> {
         return roster.isRetired(roster.placeOf(gateway, owner));
     }
 
+    /** A restore that had the payment and not its gateway could never finish it. */
+    final @Nullable Answer refusalIfUnarchived(int place) {
+        boolean isKept = place < GatewayRoster.of(view.newest()).founded()
+                || view.archivedSettings()
+                        .keeps(
+                                view.newest(),
+                                stored -> place < GatewayRoster.of(stored).count());
+        return isKept ? null : Answer.unavailable("the archive's store has yet to record this gateway");
+    }
+
     /** A repeat always gets through. */
     final @Nullable Answer refusalIfPaused(String key) {
         Answer paused = pauseOf(key);

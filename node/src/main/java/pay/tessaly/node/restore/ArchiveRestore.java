@@ -13,6 +13,7 @@ import pay.tessaly.api.backup.RestoredSettings;
 import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
@@ -112,8 +113,8 @@ public final class ArchiveRestore {
         succession.open(cluster, newClusterId, copy.historyEnds);
         ArchiveSetting old = copy.source.newest();
         ArchiveSetting.Stage stage = old.stage().trails() ? ArchiveSetting.Stage.CATCHING_UP : ArchiveSetting.Stage.ON;
-        copy.settings.put(
-                ArchiveSetting.NAME, new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url).value());
+        copy.settings.putAll(
+                ArchiveMove.continuing(new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url)));
         copy.settings.put(StandbySetting.FROM_COPY, old.url().equals(url) ? "" : "yes");
         copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(old.clusterId(), copy.endMs));
         return copy;

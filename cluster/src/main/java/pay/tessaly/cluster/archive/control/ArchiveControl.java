@@ -191,7 +191,10 @@ public final class ArchiveControl {
 
     private void move(Placement read, ArchiveSetting from, Stage to) {
         LOG.info("the archive at {} goes from {} to {}", from.url(), from.stage(), to);
-        revise(read, Map.of(ArchiveSetting.NAME, from.at(to).value()));
+        ArchiveSetting next = from.at(to);
+        revise(
+                read,
+                from.stage() == Stage.OPEN ? ArchiveMove.continuing(next) : Map.of(ArchiveSetting.NAME, next.value()));
     }
 
     private void revise(Placement read, Map<String, String> changes) {

@@ -8,8 +8,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Tiering;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
@@ -97,5 +104,25 @@ class ReplacedArchiveTest extends ArchivedShop {
     void soIsOneThatListsNothing() {
         world.storeAt(MemoryStore.OTHER_URL).hideFromListings(_ -> true);
         assertThat(replaceBy(MemoryStore.OTHER_URL, true).text("code")).isEqualTo("unusable_store");
+    }
+
+    /** Release 0.5 writes no setting that says that the archive is new. */
+    @Test
+    void aTrailingOneThatAnOldNodeStartsGetsTheEvictedHistory() {
+        Enabling.atOnce(world).keepNothingLocal();
+        trail("trailing");
+        time.passMs(40_000);
+        Placement placement = world.placement().orElseThrow();
+        Node node = world.machines().getFirst().node();
+        var start = new DirectoryCommand.Revise(
+                1,
+                ArchiveSetting.NAME,
+                placement.settingsUnder(ArchiveSetting.NAME),
+                Tiering.replacing(placement, node.archive().newEpoch(placement, MemoryStore.OTHER_URL, false)));
+        Reactor reactor = node.reactors().getFirst();
+        node.archive().open(MemoryStore.OTHER_URL, _ -> reactor.router().write(Shard.DIRECTORY_ID, start, _ -> {}));
+        time.passMs(1000);
+        awaitState("trailing");
+        assertThat(world.storeAt(MemoryStore.OTHER_URL).objects().keySet()).containsAll(objectsIn("/history/"));
     }
 }

@@ -25,10 +25,13 @@ import pay.tessaly.cluster.objects.EncryptedStore;
 import pay.tessaly.cluster.restore.BlockingStore;
 import pay.tessaly.cluster.restore.Succession;
 import pay.tessaly.cluster.route.Message;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Wires;
 
@@ -296,5 +299,39 @@ class TroubledStoreTest extends ArchivedShop {
                 .filter(machine -> machine.leads(1))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    @Test
+    void noOrderGoesToAGatewayThatTheStoreLacks() {
+        world.addGateway();
+        Runnable mend = store.refuseWrites(name -> name.contains("/placement/"));
+        world.client().call("PUT", "/v1/gateways/b", CardGateway.resourceOf(1), _ -> {});
+        time.passMs(20_000);
+        List<Reply> replies = new ArrayList<>();
+        world.client().insist("PUT", "/v1/checkouts/at-b", """
+    {"shopper": "u", "currency": "USD", "payment_methods": [{"gateway": "b", "token": "tok"}], "legs": [{"seller": "a", "amount": 1}]}""", replies::add);
+        time.passMs(5000);
+        assertThat(replies).isEmpty();
+        mend.run();
+        time.passMs(20_000);
+        assertThat(replies).singleElement().matches(Reply::isSuccess);
+    }
+
+    @Test
+    @ExpectedToFail("trailing-archive-loses-more")
+    void oneShardWithoutALeaderLeavesTheOthersProtected() {
+        trail("trailing");
+        int other =
+                world.placement().orElseThrow().owner(ShardKinds.LEDGER, "a").id() == 2 ? 3 : 2;
+        world.wires()
+                .censorWith((_, _, packet) -> Censor.without(
+                        packet, message -> message.type() == Message.Type.PEER && message.target() == other));
+        time.passMs(5000);
+        sell(1);
+        time.passMs(10_000);
+        world.machines().forEach(Machine::destroy);
+        world.wires().censorWith((_, _, packet) -> packet);
+        operator.start(operator.takeOver(() -> {}), 3);
+        assertThat(shop.payable("a")).isEqualTo(2000);
     }
 }
