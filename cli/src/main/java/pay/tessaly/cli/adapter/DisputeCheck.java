@@ -21,6 +21,9 @@ final class DisputeCheck {
 
     private final Map<String, Long> refunded = new HashMap<>();
 
+    /** By capture, that of its last chargeback's row. */
+    private final Map<String, String> references = new HashMap<>();
+
     DisputeCheck(ProtocolChecks protocol) {
         this.protocol = protocol;
     }
@@ -32,6 +35,9 @@ final class DisputeCheck {
                 continue;
             }
             JsonNode capture = protocol.adapter().read(dispute.getKey());
+            Breach.unless(
+                    capture.path("reference").asString("").equals(references.get(dispute.getKey())),
+                    () -> "the row of a chargeback of " + dispute.getKey() + " lacks that capture's reference");
             long unrefunded = capture.path("amount").asLong(0) - refunded.getOrDefault(dispute.getKey(), 0L);
             if (unrefunded > 0 && Adapter.statusOf(capture).equals("succeeded")) {
                 return tryRefund(capture, unrefunded);
@@ -58,7 +64,10 @@ final class DisputeCheck {
     private void note(Settlements.Row row) {
         Movement movement = row.movement();
         switch (movement.type()) {
-            case CHARGEBACK -> disputed.merge(movement.parent(), movement.amount(), Long::sum);
+            case CHARGEBACK -> {
+                disputed.merge(movement.parent(), movement.amount(), Long::sum);
+                references.put(movement.parent(), row.reference());
+            }
             case CHARGEBACK_REVERSAL -> disputed.merge(movement.parent(), -movement.amount(), Long::sum);
             case REFUND -> refunded.merge(movement.parent(), movement.amount(), Long::sum);
             case REFUND_FAILURE -> refunded.merge(movement.parent(), -movement.amount(), Long::sum);

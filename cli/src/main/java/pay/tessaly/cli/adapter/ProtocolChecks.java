@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** The rules that hold for every adapter, whatever its profile. */
 record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
     private static final int COPIES = 8;
+    private static final int LEGS = 4;
     private static final int FEED_PAGE = 10_000;
 
     Finding credentials() {
@@ -51,6 +52,11 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
         adapter.expect("declined", sandbox.capture(hold, AMOUNT / 2), "a capture beyond the hold");
         adapter.expect("succeeded", Order.refund(first, AMOUNT / 4), "a partial refund");
         adapter.expect("declined", Order.refund(first, AMOUNT / 2), "a refund beyond its capture");
+        JsonNode shared = hold();
+        Parallel.times(
+                LEGS,
+                () -> adapter.expect(
+                        "succeeded", sandbox.capture(shared, AMOUNT / LEGS), "one of several captures at once"));
         return Finding.passed("captures stay within their hold, and refunds within their capture");
     }
 
@@ -76,7 +82,20 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
 
     Finding idempotency() {
         IntStream.range(0, Sandbox.CALLS).forEach(this::race);
+        IntStream.range(0, Sandbox.CALLS).forEach(this::reuseReference);
         return Finding.passed(COPIES + " copies at once make one operation, for each of the calls");
+    }
+
+    /** As a node does once a key has stored an error. */
+    private void reuseReference(int call) {
+        Order order = sandbox.order(call, adapter);
+        JsonNode first = adapter.make(order);
+        Response second = Adapter.eventually(
+                "a key that stored no error",
+                () -> Optional.of(adapter.send(order.underNewKey())).filter(answer -> !Adapter.isStoredError(answer)));
+        Breach.unless(
+                !Adapter.operationIn(second, order).path("id").equals(first.path("id")),
+                () -> "a new key with a used reference got the old operation at " + order.path());
     }
 
     /** The copies race, as those of two leaders do. One more comes after them. */

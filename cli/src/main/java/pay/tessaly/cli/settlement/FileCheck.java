@@ -224,12 +224,15 @@ public final class FileCheck {
         }
     }
 
-    /** Returns the failure's net. */
+    /** One booking explains one row. Returns the failure's net. */
     private long takeFailuresRow(String operation, String type, JsonNode money) {
         String currency = money.path("currency").asString();
         long net = money.path("amount").asLong() * (type.equals("capture_failure") ? -1 : 1);
         failures.computeIfPresent(operation, (_, rows) -> {
-            rows.removeIf(row -> row.type().equals(type) && row.currency().equals(currency) && row.net() == net);
+            rows.stream()
+                    .filter(row -> row.type().equals(type) && row.currency().equals(currency) && row.net() == net)
+                    .findFirst()
+                    .ifPresent(rows::remove);
             return rows.isEmpty() ? null : rows;
         });
         return net;
@@ -280,7 +283,7 @@ public final class FileCheck {
 
     /** An excess is part of its late fact, and has no reference. */
     static boolean isExcess(JsonNode found) {
-        return found.has("seller") && !found.has("reference");
+        return (found.has("seller") || found.has("platform")) && !found.has("reference");
     }
 
     private static void add(Map<String, Long> side, String currency, long amount) {

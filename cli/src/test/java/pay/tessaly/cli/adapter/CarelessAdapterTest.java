@@ -2,6 +2,7 @@ package pay.tessaly.cli.adapter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoop;
@@ -9,10 +10,13 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -243,6 +247,71 @@ class CarelessAdapterTest {
                 answer -> answer);
 
         assertThatThrownBy(new ProtocolChecks(careless, sandbox)::settlements).hasMessageContaining(breach);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/authorizations", "/v1/captures", "/v1/refunds", "/v1/payouts"})
+    void aReferenceMustNotPassForAKey(String path) {
+        Adapter byReference = adapter(
+                request -> request.target().equals(path)
+                        ? withKey(
+                                request,
+                                Adapter.json(request.body())
+                                        .path("reference")
+                                        .asString()
+                                        .substring(0, 99))
+                        : request,
+                answer -> answer);
+
+        assertThatThrownBy(new ProtocolChecks(byReference, sandbox)::idempotency)
+                .hasMessageContaining("the old operation at " + path);
+    }
+
+    /** No capture of the second hold is sent on before another has come. */
+    @Test
+    void aHoldsCapturesAreTriedAtOnce() {
+        AtomicInteger holds = new AtomicInteger();
+        CountDownLatch together = new CountDownLatch(2);
+        Adapter plain = adapter(
+                request -> request,
+                answer -> together.getCount() == 0 ? answer.replace("succeeded", "declined") : answer);
+        Adapter locking = new Adapter(
+                (request, timeoutMs, then) -> {
+                    holds.addAndGet(request.target().equals("/v1/authorizations") ? 1 : 0);
+                    if (holds.get() > 1 && request.target().equals("/v1/captures")) {
+                        together.countDown();
+                        assertThatCode(() -> assertThat(together.await(1, TimeUnit.MINUTES))
+                                        .isTrue())
+                                .doesNotThrowAnyException();
+                    }
+                    plain.endpoint().send(request, timeoutMs, then);
+                },
+                plain.key(),
+                plain.profile(),
+                plain.timeoutMs());
+
+        assertThatThrownBy(new ProtocolChecks(locking, sandbox)::limits)
+                .hasMessageContaining("several captures at once");
+    }
+
+    @Test
+    void aChargebacksRowMustHaveItsCapturesReference() {
+        Adapter bare = adapter(request -> request, answer -> answer.replaceAll(",chargeback,[^,]*,", ",chargeback,,"));
+        String capture =
+                bare.make(sandbox.capture(sandbox.hold(bare), 1)).path("id").asString();
+        Response disputed = bare.exchange(new Request(
+                "POST",
+                "/sim/chargebacks",
+                Headers.of("authorization", "Bearer key"),
+                ("{\"operation\": \"" + capture + "\"}").getBytes(UTF_8)));
+        assertThat(disputed.status()).isEqualTo(200);
+        Adapter.eventually(
+                "the chargeback's row",
+                () -> Optional.of(bare.get("/v1/settlements?after=0&limit=9").bodyText())
+                        .filter(page -> page.contains("chargeback")));
+
+        assertThatThrownBy(new DisputeCheck(new ProtocolChecks(bare, sandbox))::run)
+                .hasMessageContaining("lacks that capture's reference");
     }
 
     private static Request withKey(Request request, String key) {

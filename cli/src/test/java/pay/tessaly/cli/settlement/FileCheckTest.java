@@ -122,6 +122,33 @@ class FileCheckTest {
     }
 
     @Test
+    void aFailureExplainsOnlyOneRow() {
+        row("capture", 5);
+        row("capture_failure", -5);
+        row("capture_failure", -5);
+        check.addLateFact(
+                json("{'gateway_operation': 'op', 'type': 'capture_failure', 'currency': 'USD', 'amount': 5}"));
+
+        assertThat(causes()).isEqualTo("missing_in_ledger");
+    }
+
+    @Test
+    void aPlatformLegsExcessIsPartOfItsFailure() {
+        row("capture", 5);
+        entry("sale", 5);
+        entry("capture_failed", -1);
+        entry("break_shortfall", -4);
+        check.addLateFact(
+                json("{'gateway_operation': 'op', 'type': 'capture_failure', 'currency': 'USD', 'amount': 5}"));
+        check.addBreak(json("""
+                {'gateway_operation': 'op', 'type': 'capture_failure', 'cause': 'over_refunded', 'platform': 'shipping',
+                 'gateway': {'currency': 'USD', 'amount': 4}, 'surplus': [{'currency': 'USD', 'amount': -4}]}
+                """));
+
+        assertThat(causes()).isEmpty();
+    }
+
+    @Test
     void aPayoutsExcessIsPartOfItsFailure() {
         row("payout", -5);
         entry("payout_paid", -5);
