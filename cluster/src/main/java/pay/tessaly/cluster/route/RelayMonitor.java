@@ -59,11 +59,15 @@ final class RelayMonitor {
         }
         for (String relay : relays) {
             Peer peer = relay.equals(self) ? null : peers.get(relay);
-            if (peer == null || (!peer.isSilent(nowMs) && peer.roundTripMs <= SLOW_FACTOR * bestMs + SLOW_MARGIN_MS)) {
+            if (peer == null || (!peer.isSilent(nowMs) && isFit(peer.roundTripMs, bestMs))) {
                 return relay;
             }
         }
         return null;
+    }
+
+    private static boolean isFit(double roundTripMs, double bestMs) {
+        return roundTripMs <= SLOW_FACTOR * bestMs + SLOW_MARGIN_MS;
     }
 
     /** Whether the node has lately answered a ping. */
@@ -71,7 +75,7 @@ final class RelayMonitor {
         return !watch(address, nowMs).isSilent(nowMs);
     }
 
-    /** A moving average over all that it pings. */
+    /** A moving average over all that it pings, but for answers so slow that their relay would be passed over. */
     double usualRoundTripMs() {
         return usualRoundTripMs;
     }
@@ -96,7 +100,15 @@ final class RelayMonitor {
             double weight = peer.isSilent(nowMs) ? 1 : NEWEST_WEIGHT;
             peer.roundTripMs += weight * (nowMs - pingedMs - peer.roundTripMs);
             peer.answeredPingMs = pingedMs;
-            usualRoundTripMs += NEWEST_WEIGHT_AMONG_ALL * (Math.min(nowMs - pingedMs, SILENT_MS) - usualRoundTripMs);
+            double bestMs = peers.values().stream()
+                    .filter(each -> !each.isSilent(nowMs))
+                    .mapToDouble(each -> each.roundTripMs)
+                    .min()
+                    .orElse(Double.MAX_VALUE);
+            if (isFit((double) (nowMs - pingedMs), bestMs)) {
+                usualRoundTripMs +=
+                        NEWEST_WEIGHT_AMONG_ALL * (Math.min(nowMs - pingedMs, SILENT_MS) - usualRoundTripMs);
+            }
         }
     }
 }

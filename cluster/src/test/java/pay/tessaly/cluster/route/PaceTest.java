@@ -24,6 +24,19 @@ class PaceTest {
         assertThat(pace.callsMs()).isEqualTo(3);
     }
 
+    @Test
+    void oneSlowRelayDoesNotLengthenIt() {
+        for (int ping = 0; ping < 50; ping++) {
+            nowMs += 200;
+            monitor.choose(List.of("slow", "quick"), nowMs);
+            monitor.onPong("quick", nowMs, nowMs + 6);
+            monitor.onPong("slow", nowMs - 250, nowMs + 6);
+        }
+        pace.follow(monitor.usualRoundTripMs());
+
+        assertThat(pace.callsMs()).isEqualTo(3);
+    }
+
     /** A node pings its cell's three relays. Each ping, and its answer, waits out a whole pace. */
     private void pingFor10Seconds(long networkMs) {
         for (int ping = 0; ping < 50; ping++) {

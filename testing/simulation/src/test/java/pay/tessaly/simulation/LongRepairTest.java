@@ -50,6 +50,27 @@ class LongRepairTest {
         assertThat(world.client().get(SALE).path("status").asString()).isEqualTo("completed");
     }
 
+    @Test
+    void damageThatIsScatteredOverAllReplicasIsRepairedWithinAMinute() {
+        world.found();
+        for (int sale = 0; sale < 400; sale++) {
+            world.client().await("PUT", SALE + sale + "?wait=9", Probe.CHECKOUT);
+        }
+        restartAgainAndAgain(world.machines());
+        time.passMs(30_000);
+        int places = 60;
+        long gap = requireNonNull(world.machine("n0").disk().read(HISTORY)).length / (places + 1);
+        for (int place = 1; place <= places; place++) {
+            for (int replica = 0; replica < 2; replica++) {
+                world.machines().get((place + replica) % 3).disk().damage(HISTORY, place * gap, new byte[8]);
+            }
+        }
+
+        time.passMs(60_000);
+
+        assertThat(world.machines()).noneMatch(machine -> machine.disk().isDamaged(HISTORY));
+    }
+
     private void restartAgainAndAgain(List<Machine> machines) {
         for (int start = 0; start < STARTS; start++) {
             machines.forEach(Machine::kill);
