@@ -347,15 +347,20 @@ public final class EvictionStories implements Scenario {
         ObjectStore tool = store.open("a tool", Runnable::run);
         CompletableFuture<Optional<byte[]>> content = tool.get(name);
         orders.await(content::isDone, "a segment");
-        byte[] right = requireNonNull(store.objects().remove(name));
-        archive.keepNothingLocal();
-        time.passMs(20_000);
+        byte[] right = requireNonNull(store.objects().get(name));
         byte[] wrong = content.join().orElseThrow().clone();
         wrong[wrong.length - 1] ^= 1;
-        var _ = tool.put(name, wrong);
+        orders.await(tool.put(name, wrong)::isDone, "the other segment");
+        // A leader would upload a segment that it finds missing.
+        Runnable mend = store.refuseWrites(name::equals);
+        byte[] other = requireNonNull(store.objects().remove(name));
+        archive.keepNothingLocal();
+        time.passMs(20_000);
+        store.objects().put(name, other);
         time.passMs(40_000);
         withoutFetching(orders::readAll);
         store.objects().put(name, right);
+        mend.run();
         orders.awaitEviction();
         orders.useAll();
     }

@@ -3,9 +3,12 @@ package pay.tessaly.simulation.carts;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
@@ -26,6 +29,10 @@ final class Cart {
     final JsonNode order;
     final List<Call> calls = new ArrayList<>();
 
+    /** The targets of the writes that were first sent while a shard kept no audit log. */
+    final Set<String> unaudited = new HashSet<>();
+
+    private final BooleanSupplier isAuditing;
     private final World world;
     private final Timeline time;
     private final Orders draw;
@@ -35,7 +42,8 @@ final class Cart {
     private int open;
 
     /** @param factsRace otherwise late facts follow the refunds */
-    Cart(World world, String id, boolean factsRace) {
+    Cart(World world, String id, boolean factsRace, BooleanSupplier isAuditing) {
+        this.isAuditing = isAuditing;
         this.world = world;
         this.id = id;
         this.factsRace = factsRace;
@@ -301,6 +309,9 @@ final class Cart {
 
     private void send(String method, String target, String body, Consumer<Reply> then) {
         open++;
+        if (!method.equals("GET") && !isAuditing.getAsBoolean()) {
+            unaudited.add(target);
+        }
         world.client().insist(method, target, body, reply -> {
             open--;
             then.accept(reply);

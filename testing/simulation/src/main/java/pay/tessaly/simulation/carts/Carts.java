@@ -9,8 +9,10 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.record.JournalReader;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
@@ -32,7 +34,11 @@ public final class Carts implements Scenario {
     /** What the audit feed must have, by the kind of act, its checkout and its subject. */
     private final Set<String> acts = new TreeSet<>();
 
+    /** Those that were asked for before the shards kept an audit log. The feed may lack them. */
+    private final Set<String> earlyActs = new TreeSet<>();
+
     private boolean wasRestored;
+    private boolean isAuditing;
 
     public Carts(World world) {
         this.world = world;
@@ -51,9 +57,15 @@ public final class Carts implements Scenario {
 
     /** @param factsRace see {@link Cart#Cart} */
     public void add(boolean factsRace) {
-        Cart cart = new Cart(world, "cart" + carts.size(), factsRace);
+        Cart cart = new Cart(world, "cart" + carts.size(), factsRace, this::isAuditing);
         carts.add(cart);
         cart.goOn();
+    }
+
+    private boolean isAuditing() {
+        isAuditing =
+                isAuditing || world.build().atLeast(FeatureLevel.V0_5) || Upgrade.hasReached(world, FeatureLevel.V0_5);
+        return isAuditing;
     }
 
     /** See {@link Cart#resend}. It lets time pass until all are answered. */
@@ -147,6 +159,12 @@ public final class Carts implements Scenario {
                 checkout,
                 operations);
         for (Cart.Call call : cart.calls) {
+            if (cart.unaudited.contains(call.target()) && call.target().contains("refunds/")) {
+                call.reply()
+                        .body()
+                        .findValuesAsString("id")
+                        .forEach(id -> earlyActs.add("refund " + cart.id + ' ' + id));
+            }
             if (call.target().endsWith("/allocation") && call.reply().isSuccess()) {
                 acts.add("chargeback " + cart.id + ' ' + call.reply().text("gateway_operation"));
             }
@@ -225,6 +243,7 @@ public final class Carts implements Scenario {
             }
         }
         time.count("audited acts", listed.size());
+        acts.removeIf(act -> earlyActs.contains(act) && !listed.contains(act));
         Violation.unless(
                 wasRestored || listed.equals(acts),
                 "the audit feed lacks %s, and invents %s",

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.fault;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
@@ -68,15 +69,30 @@ public final class Upgrade implements Scenario {
     }
 
     private List<FeatureLevel> shardLevels() {
+        return levelsByShard(world).flatMap(List::stream).toList();
+    }
+
+    /** Whether each shard has a running replica at this level, and so has committed it. */
+    public static boolean hasReached(World world, FeatureLevel level) {
+        return world.placement()
+                        .filter(now -> now.featureLevel().atLeast(level))
+                        .isPresent()
+                && levelsByShard(world).allMatch(levels -> levels.stream().anyMatch(each -> each.atLeast(level)));
+    }
+
+    private static Stream<List<FeatureLevel>> levelsByShard(World world) {
+        return world.placement().stream()
+                .flatMap(now -> now.shards().stream())
+                .filter(shard -> shard.id() != Shard.DIRECTORY_ID)
+                .map(shard -> levelsOf(world, shard));
+    }
+
+    private static List<FeatureLevel> levelsOf(World world, Shard shard) {
         List<FeatureLevel> levels = new ArrayList<>();
-        for (Shard shard :
-                world.placement().stream().flatMap(now -> now.shards().stream()).toList()) {
-            for (Machine machine : world.machines()) {
-                Inspection replica = shard.id() == Shard.DIRECTORY_ID ? null : machine.inspect(shard.id());
-                if (replica != null && shard.replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID) {
-                    levels.add(
-                            FeatureLevel.readMark(new Decoder(replica.machine().toBytes())));
-                }
+        for (Machine machine : world.machines()) {
+            Inspection replica = machine.inspect(shard.id());
+            if (replica != null && shard.replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID) {
+                levels.add(FeatureLevel.readMark(new Decoder(replica.machine().toBytes())));
             }
         }
         return levels;

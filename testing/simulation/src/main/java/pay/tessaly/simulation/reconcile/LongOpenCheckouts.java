@@ -23,6 +23,7 @@ public final class LongOpenCheckouts implements Scenario {
 
     private final World world;
     private boolean isReviewing = true;
+    private int open = CHECKOUTS;
 
     public LongOpenCheckouts(World world) {
         this.world = world;
@@ -57,6 +58,24 @@ public final class LongOpenCheckouts implements Scenario {
 
     @Override
     public void heal() {
-        isReviewing = false;
+        if (isReviewing) {
+            isReviewing = false;
+            IntStream.range(0, CHECKOUTS).forEach(this::awaitEnd);
+        }
+    }
+
+    private void awaitEnd(int number) {
+        world.client().insist("GET", "/v1/checkouts/large-" + number + "?wait=5", "", reply -> {
+            if (reply.body().has("finished_at")) {
+                open--;
+            } else {
+                world.time().afterMs(100, () -> awaitEnd(number));
+            }
+        });
+    }
+
+    @Override
+    public String unfinished() {
+        return open == 0 ? "" : open + " large checkouts aren't final";
     }
 }
