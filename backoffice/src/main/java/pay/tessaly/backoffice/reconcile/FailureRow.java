@@ -3,6 +3,7 @@ package pay.tessaly.backoffice.reconcile;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.OperationName;
@@ -48,8 +49,16 @@ enum FailureRow {
         return withoutStep(row, rows);
     }
 
+    /** For a row that names no checkout or seller. Its operation's row may have come and gone, and is then not waited for. */
+    static FailureRow withoutOwner(Settlements.Row row, WaitingRows rows, Breaks breaks) {
+        FailureRow verdict = withoutStep(row, rows);
+        return verdict == ALONE && breaks.hasOutsideRow(row.movement().failedOperation(), row.gateway())
+                ? BREAK
+                : verdict;
+    }
+
     /** For an operation that no saga has. */
-    static FailureRow withoutStep(Settlements.Row row, WaitingRows rows) {
+    private static FailureRow withoutStep(Settlements.Row row, WaitingRows rows) {
         Settlements.Row operation = row.with(row.movement().failedOperation(), row.gateway());
         return rows.has(operation) ? WAITING : ALONE;
     }

@@ -68,6 +68,7 @@ final class FeedReader {
 
         final RowBlocks.Kept rows;
         final long fullSeq;
+        final ReadLanes lanes = new ReadLanes();
         final List<Chunk> chunks = new ArrayList<>();
         long lastSeq;
         long dueMs = Long.MIN_VALUE;
@@ -319,7 +320,8 @@ final class FeedReader {
         if (page.lastSeq < page.fullSeq && nowMs >= page.dueMs) {
             page.dueMs = Long.MAX_VALUE;
             pagesInFlight++;
-            settlements.read(
+            page.lanes.read(
+                    settlements,
                     page.lastSeq,
                     (int) (page.fullSeq - page.lastSeq),
                     rows -> sortOffReactor(page, nowMs, rows),
@@ -412,6 +414,7 @@ final class FeedReader {
             }
         }
         page.newRows = chunk.lastSeq - page.lastSeq;
+        page.lanes.note(page.newRows, isFinished, reactor.loop().nowMs() - askedMs);
         page.lastSeq = chunk.lastSeq;
         boolean showsEnd = isFinished && page.lastSeq < page.fullSeq;
         page.endMs = showsEnd ? page.ends.noteShortPage(page.lastSeq, askedMs) : Matching.NEVER;

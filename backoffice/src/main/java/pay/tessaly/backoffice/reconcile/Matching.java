@@ -19,6 +19,7 @@ import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.CheckoutBooks;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.LateFact;
@@ -72,6 +73,7 @@ final class Matching {
 
     private final ShardHistory history;
     private final Books books;
+    private final Breaks breaks;
     private final References references;
     private final Proposals proposals;
     private final OtherShards others;
@@ -114,6 +116,7 @@ final class Matching {
             long nowMs) {
         this.history = history;
         this.books = state.books();
+        breaks = state.breaks();
         this.references = references;
         proposals = new Proposals(state, propose);
         this.others = others;
@@ -431,7 +434,7 @@ final class Matching {
     private boolean judgeFailure(WaitingRows.Straggler straggler, @Nullable OperationRef ref, long nowMs) {
         Settlements.Row row = straggler.row;
         return switch (ref == null
-                ? FailureRow.withoutStep(row, rows)
+                ? FailureRow.withoutOwner(row, rows, breaks)
                 : FailureRow.judge(row, ref, books, history, rows)) {
             case NEWS -> {
                 book(straggler, new ReconcileCommand.TakeBack(row.movement(), requireNonNull(ref)));

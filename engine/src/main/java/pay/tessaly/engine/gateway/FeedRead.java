@@ -223,7 +223,10 @@ final class FeedRead {
                 requests++ > 0,
                 answer -> {
                     if (answer.page.hasHeader()) {
-                        columns = answer.page.columns();
+                        // A header that nothing follows may have been cut.
+                        if (!answer.page.isWhole() || !answer.page.records().isEmpty()) {
+                            columns = answer.page.columns();
+                        }
                         taker.accept(answer);
                     } else {
                         refuse("the header doesn't start with " + String.join(",", FeedPage.COLUMNS));

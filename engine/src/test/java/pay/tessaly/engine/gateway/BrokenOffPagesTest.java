@@ -168,6 +168,20 @@ class BrokenOffPagesTest {
     }
 
     @Test
+    void anAnswerThatIsCutInItsHeaderSpoilsNoRowOfAnother() {
+        List<String> rows = List.of("1,a,fee,,,USD,5,t\n", "2,b,fee,,,USD,6,t\n");
+        List<Settlements.Row> read = new ArrayList<>();
+
+        feedAt((request, timeoutMs, then) -> (request.target().contains("after=2")
+                                ? answering(HEADER.substring(0, HEADER.indexOf(",created_at")))
+                                : adapter(HEADER, rows))
+                        .send(request, timeoutMs, then))
+                .read(0, 10, page -> page.forEachRemaining(read::add), _ -> {});
+
+        assertThat(read).extracting(row -> row.movement().net()).containsExactly(-5L, -6L);
+    }
+
+    @Test
     void aPageThatAProxyHasCutBetweenRowsAndGivenALengthIsNotTheEnd() {
         List<String> rows = List.of("1,a,fee,,,USD,5,t\n", "2,b,fee,,,USD,6,t\n");
         int[] asked = {0};

@@ -96,6 +96,11 @@ public final class Breaks implements Encodable, Clawbacks.Suspense {
         return found == null || found.difference().inLedger() != null ? null : found.difference();
     }
 
+    /** Whether the row of this operation, which names no owner, is a break for want of a record. */
+    public boolean hasOutsideRow(Movement operation, GatewayNumber gateway) {
+        return lackingRecord(operation, new OperationName("", "", operation.id()), gateway) != null;
+    }
+
     /** The number of the break that the failure's row opened, and that its booking has then completed, or 0. */
     public int openedAheadOf(Movement failure, String owner, GatewayNumber gateway) {
         Break found = find(index.numberOf(failure, owner, gateway));
