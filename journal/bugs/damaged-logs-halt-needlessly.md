@@ -1,8 +1,8 @@
 # damaged-logs-halt-needlessly
 
-**Found by** a model's reading of this project's manual and journal. **Open.**
+**Found by** a model's reading of this project's manual and journal. **Fixed** from the level of 0.6 on, where the replicas know how far their logs went.
 
-**How it shows.** The logs of most of a shard's replicas have holes, in different places. Every entry survives somewhere, yet the shard halts. Nothing is lost in silence, and the damaged files are kept.
+**How it showed.** The logs of most of a shard's replicas have holes, in different places. Every entry survives somewhere, yet the shard halts. Nothing is lost in silence, and the damaged files are kept.
 
 **Cause.** A replica keeps its log only up to its first hole, and [drops what is behind it](../repair.md). No one log then reaches as far as the others did.
 
@@ -16,6 +16,14 @@ A model-run test of real processes then found three bugs in it within the hour:
 - [The mending followed a dead branch.](mending-follows-dead-branch-and-halts.md)
 
 Our argument was that a mended log is still a start of some leader's. That was true, and too little: the restart rule and the quorum marks also assume that no log grows without a leader. A halt that is promised is better than that protocol.
-Another attempt needs a suite with five replicas, absences and overwritten entries beside the holes. `damaged-logs` has only three replicas, and stages neither of the others.
 
-**Test.** `LostLogTest.logsWithHolesInDifferentPlacesRepairEachOther` is expected to fail.
+**Fix.** A halted replica regains only the log that it once had. Its summary says where that ended, and each entry names the one before. So it walks back from there through the entries on any disk, and takes the whole chain or nothing: see `LogMending`.
+It can't follow another's dead branch, or gain the marks that take it out.
+
+By our reading the first of the three bugs would still have come back with five replicas. So a mended replica renews its [claim](replaced-node-makes-two-majorities.md), and whoever hears of the longer log forgets its report of the shorter. No test stages that race.
+
+**What is left.** A shard still halts if an entry is lost on every disk that had it, if most replicas have also lost their summaries, or if checkpoints are damaged and the log before them is gone.
+
+**Cost.** A damaged replica keeps its replayed entries in memory until it has caught up.
+
+**Test.** `LostLogTest.logsWithHolesInDifferentPlacesRepairEachOther`. `damaged-logs` and `five-damaged-logs` now also stage absences and dead branches. Of 800 and 300 seeds, 68 and 15 halted, and none lost a checkout.

@@ -6,6 +6,6 @@
 
 **Cause.** A replica appended the first chain that it was offered, to its end. The dead leader's ended in overwritten entries, and the mending never took an entry back.
 
-**Open,** as a form of that bug: the mending was undone, so such shards always halt. Nothing is lost until an operator accepts it.
+**Fix.** That mending was undone. [The present one](damaged-logs-halt-needlessly.md) walks back from where each log ended.
 
-**Test.** `LostLogTest.logsWithHolesInDifferentPlacesRepairEachOther` is expected to fail.
+**Test.** `damaged-logs` leaves such entries on a leader.

@@ -80,12 +80,17 @@ final class Claim {
         boolean allAreStarting = answers.values().stream().noneMatch(RestartRule.Report::vouches);
         if (lacksNobody || answers.size() + (allAreStarting ? 1 : 0) >= shard.majority()) {
             predecessor = log.claim(replicaId);
-            // The time only spares it from losing to a dead run's claim that no peer has told of.
-            long count =
-                    Math.max((predecessor >> RANDOM_BITS) + 1, reactor.loop().wallMs() / 1000);
-            own = (count << RANDOM_BITS) + reactor.loop().random().nextLong(1L << RANDOM_BITS);
-            log.raiseClaim(replicaId, own);
+            renew();
         }
+    }
+
+    /** Whoever hears of the new number forgets what this replica has reported so far. */
+    void renew() {
+        // The time only spares it from losing to a dead run's claim that no peer has told of.
+        long count = Math.max(
+                (log.claim(replicaId) >> RANDOM_BITS) + 1, reactor.loop().wallMs() / 1000);
+        own = (count << RANDOM_BITS) + reactor.loop().random().nextLong(1L << RANDOM_BITS);
+        log.raiseClaim(replicaId, own);
     }
 
     /**

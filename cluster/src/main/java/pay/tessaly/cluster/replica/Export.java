@@ -43,6 +43,9 @@ final class Export {
     /** Only where old history is evicted, and so from level V0_5 on. */
     static final int OUTLINE = 27;
 
+    /** See {@link LogMending}. Since V0_6. */
+    static final int SALVAGE = 28;
+
     private static final long KEEP_UNUSED_MS = 10_000;
 
     private final Loop loop;
@@ -91,6 +94,9 @@ final class Export {
             readAhead.serve(request.number(), Math.min(request.count(), MAX_PIECE_BYTES), sendRecords);
         } else if (type == OUTLINE) {
             store.readOutline(request.number(), request.number(), sendRecords);
+        } else if (type == SALVAGE) {
+            LogPosition last = LogPosition.read(request);
+            reply.accept(Answer.ok(out -> store.log().salvage().writeBackFrom(last, PIECE_BYTES, out)));
         } else if (stateMachine == null) {
             reply.accept(Answer.unavailable("the replica is being loaded"));
         } else {

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,7 @@ import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
+import pay.tessaly.cluster.store.Salvage;
 import pay.tessaly.cluster.store.Snapshot;
 
 /** Reads from one replica's {@link Export}. Each call gives null if the replica stops answering. */
@@ -46,6 +49,17 @@ public record RemoteReplica(Router router, int shard, String address) {
     /** Tells the replica that this entry is committed. */
     void committed(LogPosition position) {
         fetch(out -> position.write(out.number(Export.COMMITTED)), _ -> {});
+    }
+
+    /** The entry at this position and some before it, or none. */
+    void salvage(LogPosition last, Consumer<List<Salvage.Entry>> then) {
+        fetch(out -> last.write(out.number(Export.SALVAGE)), bytes -> {
+            List<Salvage.Entry> entries = new ArrayList<>();
+            for (Decoder in = new Decoder(bytes == null ? new byte[0] : bytes); in.remaining() > 0; ) {
+                entries.add(Salvage.Entry.read(in));
+            }
+            then.accept(entries);
+        });
     }
 
     void lineage(Consumer<@Nullable Lineage> then) {

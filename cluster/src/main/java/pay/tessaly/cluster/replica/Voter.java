@@ -56,6 +56,7 @@ final class Voter implements Consensus.Owner {
     private final ArchiveFloor archive;
     private final Halt halt;
     private final ForkWatch forks;
+    private final LogMending mending;
     private long firstReportMs = Long.MAX_VALUE;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
@@ -97,6 +98,7 @@ final class Voter implements Consensus.Owner {
         quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
         forks = new ForkWatch(reactor, replica, log, shardId);
         offers = new FloorOffers(log);
+        mending = new LogMending(reactor, log, claim, shardId);
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
         mayStopUntilMs = ledMs;
@@ -190,6 +192,9 @@ final class Voter implements Consensus.Owner {
         }
         if (hasLeader()) {
             ledMs = reactor.loop().nowMs();
+        }
+        if (rule.isHalted() && stateMachine != null && claim.holds() && claim.number() != Claim.UNNUMBERED) {
+            mending.tick();
         }
         roll.tick(this::misses);
         if (shared.departure().hasBegun()) {

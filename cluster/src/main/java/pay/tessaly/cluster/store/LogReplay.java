@@ -102,6 +102,7 @@ final class LogReplay implements LogReader.Listener {
             if (replica.unsure) {
                 state.lost = LogState.UNKNOWN_LOSS;
             }
+            state.dropSalvageIfWhole();
         });
     }
 

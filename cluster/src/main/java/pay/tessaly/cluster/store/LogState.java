@@ -42,6 +42,9 @@ final class LogState implements Encodable {
     /** See {@link ShardLog#lost}. It is kept in the {@link LogSummary}. */
     LogPosition lost = LogPosition.EMPTY;
 
+    /** Kept in memory, and only for as long as something is lost. */
+    Salvage salvage = new Salvage();
+
     /** How far the log was known to be committed when the node stopped. */
     long committedIndex;
 
@@ -55,6 +58,12 @@ final class LogState implements Encodable {
 
     void forgetLossIfRegained() {
         lost = last().isBefore(lost) ? lost : LogPosition.EMPTY;
+    }
+
+    void dropSalvageIfWhole() {
+        if (lost.equals(LogPosition.EMPTY)) {
+            salvage = new Salvage();
+        }
     }
 
     /** Counts the entries that are known to be committed, applied or not. */
@@ -110,10 +119,11 @@ final class LogState implements Encodable {
             }
             case APPEND -> {
                 long committed = record.number();
-                int previousTerm = record.count();
-                LogItem item = LogItem.read(record);
+                Salvage.Entry entry = Salvage.Entry.read(record);
+                LogItem item = entry.item();
+                salvage.add(entry);
                 // Raft's own check. After a lost stretch of records it leaves an old log, never a spliced one.
-                if (last().equals(new LogPosition(previousTerm, item.position().index() - 1))) {
+                if (last().equals(entry.previous())) {
                     unapplied.add(item);
                     committedIndex = Math.max(committedIndex, committed);
                 } else {

@@ -2,6 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.SequencedCollection;
 import java.util.concurrent.Executor;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
@@ -107,6 +108,7 @@ public final class ShardLog {
             state.lost = LogPosition.EMPTY;
             writeFilled();
         }
+        state.dropSalvageIfWhole();
     }
 
     private void writeFilled() {
@@ -125,6 +127,17 @@ public final class ShardLog {
      */
     public LogPosition lost() {
         return state.lost;
+    }
+
+    public Salvage salvage() {
+        return state.salvage;
+    }
+
+    /** Takes the entries that it had lost. They follow one that it has, and end where it once did. */
+    public void regain(SequencedCollection<LogItem> entries) {
+        truncateFrom(entries.getFirst().position().index());
+        entries.forEach(this::append);
+        whenDurable(state::forgetLossIfRegained);
     }
 
     boolean hasLost() {

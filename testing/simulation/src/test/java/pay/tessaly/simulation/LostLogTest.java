@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.store.DamageCounts;
 import pay.tessaly.simulation.fault.Probe;
@@ -41,7 +40,6 @@ class LostLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "damaged-logs-halt-needlessly", withExceptions = AssertionError.class)
     void logsWithHolesInDifferentPlacesRepairEachOther() {
         IntStream.range(0, 3).forEach(node -> punch(node, node + 1));
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -18,13 +19,14 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /**
- * Damages the logs and checkpoints of two or three nodes while all are down, as a rule after one has missed some
+ * Damages the logs and checkpoints of all nodes, or all but one, while all are down, as a rule after one has missed some
  * checkouts. Each confirmed checkout must then read right or get a refusal from a shard that says it is halted. If one
  * node has everything and is unharmed, and the summaries were up to date, nothing may halt.
  */
 public final class LogDamage implements Scenario {
     private static final int SECTOR_BYTES = 64;
     private static final long SETTLE_MS = 15_000;
+    private static final long TAKEN_OUT_MS = 21_000;
 
     private final World world;
     private final Timeline time;
@@ -43,7 +45,11 @@ public final class LogDamage implements Scenario {
         boolean rests = time.chance(0.7);
         sell(time.between(1, 10));
         if (lags) {
+            if (time.chance(0.5)) {
+                leaveADeadBranchOn(other);
+            }
             other.cutPower();
+            time.passMs(time.chance(0.3) ? TAKEN_OUT_MS : 0);
         }
         sell(time.between(1, 10));
         // Damage to the very last write can't be told from a tear, so a checkout that isn't checked comes last.
@@ -77,6 +83,15 @@ public final class LogDamage implements Scenario {
             }
         }
         time.passMs(SETTLE_MS);
+    }
+
+    /** If it leads, it logs entries that never commit. */
+    private void leaveADeadBranchOn(Machine machine) {
+        Runnable heal = FalseDeath.of(machine, world);
+        world.client().call(machine, "PUT", "/v1/checkouts/unanswered", Probe.CHECKOUT, _ -> {});
+        time.passMs(300);
+        machine.kill();
+        heal.run();
     }
 
     private void sell(long count) {

@@ -50,6 +50,15 @@ public final class StorageSuites {
                         100),
                 new Suites.Listed(
                         new Suite(
+                                "five-damaged-logs",
+                                time -> Shape.small(time)
+                                        .withNodes(5, 0)
+                                        .withReplicas(5, 5)
+                                        .withFaultyMs(100),
+                                world -> List.of(new LogDamage(world))),
+                        30),
+                new Suites.Listed(
+                        new Suite(
                                 "wrong-folder",
                                 time -> threeNodes(time).withFaultyMs(7000),
                                 world -> List.of(new WrongFolder(world), new Payments(world, 150))),

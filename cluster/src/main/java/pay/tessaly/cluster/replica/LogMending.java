@@ -1,0 +1,77 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.LogItem;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.Salvage;
+import pay.tessaly.cluster.store.ShardLog;
+
+/**
+ * Gives a halted replica back the very log that it had before damage made holes in it. It knows where that ended, and each entry names
+ * the one before. So it walks back from there, through its own {@link Salvage} and its peers', and takes the whole chain or nothing.
+ * It gains no entry that a leader hadn't given it, so to every other rule it is an undamaged disk. Since V0_6.
+ */
+final class LogMending {
+    private static final Logger LOG = LoggerFactory.getLogger(LogMending.class);
+
+    private final Reactor reactor;
+    private final ShardLog log;
+    private final Claim claim;
+    private final int shard;
+    private int askedReplicaId;
+    private boolean isAsking;
+
+    LogMending(Reactor reactor, ShardLog log, Claim claim, int shard) {
+        this.claim = claim;
+        this.reactor = reactor;
+        this.log = log;
+        this.shard = shard;
+    }
+
+    /** Only while the replica takes no part in consensus. */
+    void tick() {
+        if (isAsking || !log.last().isBefore(log.lost())) {
+            return;
+        }
+        Set<LogPosition> kept = new HashSet<>(Set.of(log.applied()));
+        log.unapplied().forEach(item -> kept.add(item.position()));
+        ArrayDeque<LogItem> chain = new ArrayDeque<>();
+        for (LogPosition next = log.lost(); !kept.contains(next); ) {
+            Salvage.Entry entry = log.salvage().at(next);
+            if (entry == null) {
+                askFor(next);
+                return;
+            }
+            chain.addFirst(entry.item());
+            next = entry.previous();
+        }
+        LOG.info(
+                "the log of shard {} is whole again, up to entry {}",
+                shard,
+                log.lost().index());
+        // A peer may now call itself sound on the strength of this log. Nobody may join that with a report of the short
+        // one.
+        claim.renew();
+        log.regain(chain);
+    }
+
+    private void askFor(LogPosition missing) {
+        Placement placement = reactor.view().placement();
+        isAsking = true;
+        new RemoteReplica(reactor.router(), shard, placement.address(shard, askedReplicaId))
+                .salvage(missing, entries -> {
+                    isAsking = false;
+                    entries.forEach(log.salvage()::add);
+                    if (entries.isEmpty()) {
+                        askedReplicaId =
+                                (askedReplicaId + 1) % placement.shard(shard).replicas();
+                    }
+                });
+    }
+}
