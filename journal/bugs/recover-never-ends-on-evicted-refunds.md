@@ -8,4 +8,4 @@
 
 **Fix.** The list looks only at the index, which is local. The checkouts are then fetched side by side, 100 at a time, which is within a shard's limit on fetches.
 
-**Test.** The story `manyAreFetchedAtOnce` of `eviction-stories`. Its first form timed the booking behind a slow store, and passed without the fix, since its orders fill only a few pages.
+**Test.** The story `manyAreFetchedAtOnce` of `eviction-stories`.

@@ -140,6 +140,13 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
             if (progress.standing().lagMs() > sinceListedMs) {
                 throw Problem.unavailable("the gateways' feeds have yet to be read up to the list of pending payouts");
             }
+            bookOnceSearched(exchange, then);
+        });
+    }
+
+    /** The shards are asked again, since they answered before the feeds were known to be read. */
+    private static void bookOnceSearched(Exchange exchange, Runnable then) {
+        RecoveryProgress.read(exchange, "", progress -> {
             if (progress.rereading() > 0) {
                 throw Problem.unavailable(
                         "old operations are still being read again, to find those that failed after the backup");

@@ -100,9 +100,16 @@ final class LostTransfers {
         return stage().hasResumed() ? 0 : Math.max(unanswered, hasAllRows ? 0 : 1);
     }
 
-    /** Searches once for each row that the books lack. */
+    /** Whether a row that is a break by now has yet to be searched for. */
+    boolean isSearching() {
+        tick();
+        return unanswered > 0 || !hasAllRows;
+    }
+
+    /** Searches once for each row that the books lack. A lost gateway may be added, and bring more, until payouts are opened. */
     void tick() {
-        if (stage() != RecoveryStage.REPLAYING) {
+        if (stage() == RecoveryStage.STANDBY
+                || !PayoutGate.isAhead(reactor.view().placement())) {
             return;
         }
         List<Break> page = feed.breaks().list(readUpTo, true, LostRows.BREAKS_A_TURN);

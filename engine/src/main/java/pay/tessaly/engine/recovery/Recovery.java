@@ -305,7 +305,8 @@ public final class Recovery implements Calls {
                         + (lostRuns == null ? 0 : lostRuns.count())
                         + held.examiningCount()
                         + lostTransfers.count(),
-                PayoutGate.isClosed(reactor.view().newest()) && lostFailures.isReading());
+                PayoutGate.isClosed(reactor.view().newest())
+                        && (lostFailures.isReading() || lostTransfers.isSearching()));
     }
 
     /** Null while the leader is still reading its breaks. */

@@ -90,6 +90,27 @@ class LaterGatewayTest {
     }
 
     @Test
+    void aPayoutThatFailedAtOneWhichIsAddedAfterTheResumeComesBack() {
+        CardGateway b = world.gateways().get(1);
+        b.control("PUT", "/sim/breaches", "{\"no_failure_rows\": true}");
+        Backup older = backUp();
+        addB();
+        backUp();
+        sellAndPayAtB();
+        b.control(
+                "POST",
+                "/sim/failures",
+                "{\"operation\": \"" + b.operations().getLast().id() + "\"}");
+        time.passMs(5000);
+        restore(older);
+        steps.resumeSales("{}");
+        addB();
+        steps.openPayouts();
+
+        assertThat(payOut().text("status")).isEqualTo("returned");
+    }
+
+    @Test
     void aMistypedNameIsRefusedOnceTheGatewaysAreNamed() {
         restore(backUp());
         assertThat(order(AT_B).status()).isEqualTo(503);
