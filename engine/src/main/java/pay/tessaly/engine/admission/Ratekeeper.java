@@ -86,10 +86,11 @@ final class Ratekeeper {
         Limit[] limits = new Limit[lanes.size()];
         for (Priority each : Priority.ALL) {
             Lane lane = lanes.get(each.ordinal());
-            // A full gateway refuses reads along with sales. A limit of their own would then have them skipped.
-            if (!each.isOfSale() && !(each == Priority.SHOPPER_READ && refusedSales > 0)) {
-                long sent = total.get(SENT, each);
-                long own = total.get(REFUSED, each);
+            if (!each.isOfSale()) {
+                // A full gateway refuses reads along with sales. A limit of their own would then have them skipped.
+                boolean counts = each != Priority.SHOPPER_READ || refusedSales == 0;
+                long sent = counts ? total.get(SENT, each) : 0;
+                long own = counts ? total.get(REFUSED, each) : 0;
                 lane.rate.observe(new RateController.Round(elapsedMs, sent - own, sent, own, lagMs, isOfMost));
             }
             double capacityPerS = each == Priority.SHOPPER_READ

@@ -94,7 +94,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             long leftMs = dispatcher.leader().earlierLeaseLeftMs();
             long stoppedMs = dispatcher.loop().nowMs() + leftMs;
             safety = newSafety(stoppedMs, ageMs + leftMs, origin);
-            pendingAnswers = PollSchedule.inheritedPendingAnswers(kind, ageMs(call));
+            pendingAnswers = dispatcher.longProofs().isWithBank(call) ? PollSchedule.WITH_BANK : 0;
             if (call.isBarred()) {
                 safety.bar(stoppedMs);
             }
@@ -553,6 +553,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
         if (pendingAnswers++ > 0) {
             scheduler.stayedPending(this);
+        }
+        if (pendingAnswers >= PollSchedule.WITH_BANK) {
+            dispatcher.longProofs().saveWithBank(ref());
         }
         if (pauses++ > 0) {
             dispatcher.gatherer().release(this);

@@ -9,6 +9,9 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SpoiledKeys;
@@ -22,6 +25,27 @@ record LongProofs(
         Loop loop) {
     /** Two leaders' clocks may be off in opposite directions. */
     private static final long CLOCKS_APART_MS = 2 * ClusterClock.TOLERANCE_MS;
+
+    /** Below V0_6 no leader says which payouts are with the bank, and one this old most likely is. */
+    private static final long LIKELY_WITH_BANK_MS = 120_000;
+
+    boolean isWithBank(GatewayCall call) {
+        return payoutOf(call.ref()) instanceof Payout payout
+                && (level.get().atLeast(FeatureLevel.V0_6)
+                        ? payout.isWithBank()
+                        : loop.wallMs() - call.sinceMs() > LIKELY_WITH_BANK_MS);
+    }
+
+    /** The gateway has kept the call pending. */
+    void saveWithBank(OperationRef ref) {
+        if (level.get().atLeast(FeatureLevel.V0_6) && payoutOf(ref) instanceof Payout payout && !payout.isWithBank()) {
+            leader.propose(new LedgerCommand.WithBank(ref));
+        }
+    }
+
+    private @Nullable Saga payoutOf(OperationRef ref) {
+        return ref.kind() == OperationRef.Kind.PAYOUT ? sagas.apply(Saga.key(ref.owner(), ref.part())) : null;
+    }
 
     boolean isWholeReversal(OperationRef ref) {
         return ref.kind() == OperationRef.Kind.REVERSAL

@@ -17,8 +17,8 @@ final class PollSchedule {
     /** Until then, polling is just how this gateway answers, and a poll ranks with its call. */
     private static final int PROMPT_POLLS = 2;
 
-    /** A payout that a new leader finds open after this long is most likely with the bank. */
-    private static final long WITH_BANK_MS = 120_000;
+    /** After this many answers that it is pending, a payout is with the bank. */
+    static final int WITH_BANK = PROMPT_POLLS + 1;
 
     private PollSchedule() {}
 
@@ -44,10 +44,5 @@ final class PollSchedule {
             return Priority.of(kind);
         }
         return Priority.pollOf(kind);
-    }
-
-    /** What to assume for a call that an earlier leader opened. */
-    static int inheritedPendingAnswers(Kind kind, long ageMs) {
-        return kind == Kind.PAYOUT && ageMs > WITH_BANK_MS ? PROMPT_POLLS + 1 : 0;
     }
 }

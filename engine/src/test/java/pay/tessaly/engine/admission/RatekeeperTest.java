@@ -2,6 +2,7 @@ package pay.tessaly.engine.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -172,6 +173,20 @@ class RatekeeperTest {
         Result settled = run(400, 100, 0, 60);
         assertThat(settled.acceptedPerS()).isGreaterThan(90);
         assertThat(settled.refusedShare()).isLessThan(0.05);
+    }
+
+    @Test
+    void shoppersReadsGetNoLimitForWhatTheWholeGatewayRefuses() {
+        CallCounts counts = new CallCounts();
+        for (Priority lane : List.of(Priority.CAPTURE, Priority.SHOPPER_READ)) {
+            counts.add(Count.SENT, lane, 20);
+            counts.add(Count.REFUSED, lane, 12);
+        }
+        for (int round = 0; round < 5; round++) {
+            lease = keeper.next(counts, 1, true, ROUND_MS, UNDECLARED);
+        }
+        assertThat(lease.whole().isOn()).isTrue();
+        assertThat(lease.of(Priority.SHOPPER_READ).isOn()).isFalse();
     }
 
     private Lease report(int sent, int refused) {

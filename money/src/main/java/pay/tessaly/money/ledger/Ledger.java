@@ -97,6 +97,13 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut asked) -> payOut(asked, false, nowMs, effects);
             case LedgerCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
             case LedgerCommand.Settle(Outcome outcome) -> settle(outcome, nowMs, effects);
+            case LedgerCommand.WithBank(OperationRef ref) -> {
+                Payout payout = payouts.findOpen(Saga.key(ref.owner(), ref.part()));
+                if (payout != null) {
+                    payout.markWithBank();
+                }
+                yield Verdict.OK;
+            }
             case LedgerCommand.Close(long beforeMs) -> {
                 journal.closeBefore(Math.min(beforeMs, nowMs));
                 yield Verdict.OK;

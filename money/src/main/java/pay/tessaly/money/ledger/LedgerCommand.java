@@ -23,6 +23,7 @@ public sealed interface LedgerCommand extends Command {
     int PAY_OUT = 2;
     int TRY_PAY_OUT = 3;
     int BOOK_PAY_OUT = 85;
+    int WITH_BANK = 4;
     int CLOSE = 10;
     int OF_FINANCE = 20;
     int RELEASE = 30;
@@ -195,6 +196,19 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
+    /** The gateway has kept this payout pending, so a later leader needn't hurry to ask about it. */
+    record WithBank(OperationRef ref) implements LedgerCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_6;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            ref.write(out.number(WITH_BANK));
+        }
+    }
+
     static LedgerCommand read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
@@ -205,6 +219,7 @@ public sealed interface LedgerCommand extends Command {
             case PAY_OUT -> PayOut.read(in);
             case BOOK_PAY_OUT -> new BookPayOut(PayOut.read(in), in.text());
             case TRY_PAY_OUT -> new TryPayOut(PayOut.read(in));
+            case WITH_BANK -> new WithBank(OperationRef.read(in));
             case CLOSE -> new Close(in.number());
             case RELEASE -> new Release(in.text(), in.text());
             case RELEASE_DUE -> new ReleaseDue(in.count());

@@ -40,6 +40,9 @@ public final class Payout extends OneStepSaga {
     /** In the binary form it comes before the phase, and is no phase's number. */
     private static final int RETURNS_FOLLOW = 100;
 
+    /** Likewise. Only a pending payout has it. */
+    private static final int WITH_BANK = 102;
+
     public enum Phase {
         PENDING,
         PAID,
@@ -57,6 +60,7 @@ public final class Payout extends OneStepSaga {
     private final long amount;
     private final Requester requester;
     private Phase phase = Phase.PENDING;
+    private boolean wasWithBank;
 
     /** Both are 0 for a payout that release 0.2 marked as returned, which kept no amount. */
     private int returns;
@@ -132,6 +136,15 @@ public final class Payout extends OneStepSaga {
         }
         forEachOpenCall(effects::opened);
         return true;
+    }
+
+    public void markWithBank() {
+        wasWithBank = true;
+    }
+
+    /** Whether the gateway is known to have it, and has yet to decide it. */
+    public boolean isWithBank() {
+        return wasWithBank && phase == Phase.PENDING;
     }
 
     public void markFinished(long nowMs) {
@@ -231,6 +244,9 @@ public final class Payout extends OneStepSaga {
                 .text(currency)
                 .number(amount)
                 .number(createdAtMs);
+        if (isWithBank()) {
+            out.number(WITH_BANK);
+        }
         if (returns > 0) {
             out.number(RETURNS_FOLLOW).number(returns).number(returnedAmount).number(returnedAtMs);
         }
@@ -240,6 +256,7 @@ public final class Payout extends OneStepSaga {
     public static Payout read(String key, Decoder in) {
         Origin origin = Origin.readIfKnown(in);
         Payout payout = new Payout(Saga.ownerOf(key), Saga.idOf(key), in.text(), in.number(), origin, in.number());
+        payout.wasWithBank = in.skipIf(WITH_BANK);
         if (in.skipIf(RETURNS_FOLLOW)) {
             payout.returns = in.count();
             payout.returnedAmount = in.number();
