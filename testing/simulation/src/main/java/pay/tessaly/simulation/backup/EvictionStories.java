@@ -232,6 +232,8 @@ public final class EvictionStories implements Scenario {
         loseRefunds(EvictedOrders.COUNT - 1);
         RestoreSteps steps = new RestoreSteps(world);
         steps.await("can_resume");
+        // Meanwhile each shard reads its whole history for lost failures, and so has the pages at hand.
+        time.passMs(60_000);
         orders.rest();
         Runnable answer = store.hangRanges();
         long before = store.rangesRead();
