@@ -116,9 +116,8 @@ final class FailureCourier implements OtherShards {
     }
 
     @Override
-    public boolean forward(ReconcileCommand.TakeBack failure) {
-        return deliver(
-                failure, ShardKinds.of(failure.parent()), failure.parent().owner());
+    public boolean forward(ReconcileCommand failure, OperationRef parent) {
+        return deliver(failure, ShardKinds.of(parent), parent.owner());
     }
 
     private boolean deliver(ReconcileCommand command, String kind, String id) {

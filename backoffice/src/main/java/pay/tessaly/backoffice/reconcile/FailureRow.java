@@ -4,8 +4,10 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Books;
 import pay.tessaly.money.reconcile.Breaks;
+import pay.tessaly.money.reconcile.FailureRows;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Step;
@@ -20,7 +22,17 @@ enum FailureRow {
     /** It is a break unless its operation's row comes. */
     ALONE,
     /** It can't be the failure of what the shard has on record. */
-    BREAK;
+    BREAK,
+
+    /** Another row has told of the same failure. */
+    DUPLICATE;
+
+    /** What tells the operation's shard of the row. */
+    static ReconcileCommand commandFor(Settlements.Row row, OperationRef ref, FailureRows noted) {
+        return noted.areKept() && row.movement().type() == Movement.Type.failureOf(ref.kind())
+                ? new ReconcileCommand.TakeFailureRow(row.movement(), ref, row.seq())
+                : new ReconcileCommand.TakeBack(row.movement(), ref);
+    }
 
     static FailureRow judge(
             Settlements.Row row, OperationRef ref, Books books, ShardHistory history, WaitingRows rows) {
@@ -29,12 +41,15 @@ enum FailureRow {
             return BREAK;
         }
         OperationName name = OperationName.of(ref, failure.id());
-        if (!books.declines().contains(name, failure.currency(), failure.amount())) {
+        FailureRows noted = new FailureRows(history, books);
+        long firstSeq = noted.areKept() ? noted.seqOf(failure, ref) : row.seq();
+        if (firstSeq == FailureRows.NONE || !books.declines().contains(name, failure.currency(), failure.amount())) {
             return NEWS;
         }
+        FailureRow ifAgrees = firstSeq == row.seq() ? DONE : DUPLICATE;
         Movement booked = LateFact.findMovement(history, name, books.shard());
         if (booked != null) {
-            return booked.fingerprint() == failure.fingerprint() ? DONE : BREAK;
+            return booked.fingerprint() == failure.fingerprint() ? ifAgrees : BREAK;
         }
         if (books.fit(failure, ref) == Books.Fit.NOW) {
             return NEWS;
@@ -44,7 +59,7 @@ enum FailureRow {
             return WAITING;
         }
         if (step != null && step.operation().equals(failure.id())) {
-            return step.hasSucceeded() ? BREAK : DONE;
+            return step.hasSucceeded() ? BREAK : ifAgrees;
         }
         return withoutStep(row, rows);
     }

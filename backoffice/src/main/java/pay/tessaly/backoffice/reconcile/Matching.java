@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -16,10 +17,8 @@ import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
-import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Books;
-import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.CheckoutBooks;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.LateFact;
@@ -73,7 +72,7 @@ final class Matching {
 
     private final ShardHistory history;
     private final Books books;
-    private final Breaks breaks;
+    private final Reconciliation state;
     private final References references;
     private final Proposals proposals;
     private final OtherShards others;
@@ -84,6 +83,8 @@ final class Matching {
     private final RowTicker ticker;
 
     private Consumer<OperationRef> onOpenSaga = _ -> {};
+    private IntPredicate hasFailureRows = _ -> false;
+    private long turnMs;
     private long straggleAfterMs = STRAGGLE_AFTER_MS;
     private long matched;
     private Sums matchedSums = new Sums();
@@ -116,7 +117,7 @@ final class Matching {
             long nowMs) {
         this.history = history;
         this.books = state.books();
-        breaks = state.breaks();
+        this.state = state;
         this.references = references;
         proposals = new Proposals(state, propose);
         this.others = others;
@@ -146,6 +147,11 @@ final class Matching {
     void standBy(Consumer<OperationRef> listener) {
         straggleAfterMs = 0;
         onOpenSaga = listener;
+    }
+
+    /** @param gateways by their places, those whose profiles promise a row for each late failure */
+    void expectFailureRows(IntPredicate gateways) {
+        hasFailureRows = gateways;
     }
 
     List<FeedCursor> cursors() {
@@ -201,12 +207,13 @@ final class Matching {
 
     /** Does a millisecond or two of work. Returns whether more is ready. */
     boolean work(long nowMs) {
+        turnMs = nowMs;
         boolean moreRecords = records.scan(this::onRecord);
         if (leftInRound == 0 && nowMs >= roundDueMs && hasRoomToJudge()) {
             startRound(nowMs);
         }
         for (int left = STRAGGLERS_PER_TURN; left > 0 && canJudge(); left--, leftInRound--) {
-            rows.judgeNext(straggler -> judgeOnceFetched(straggler, nowMs));
+            rows.judgeNext(this::judgeOnceFetched);
         }
         ticker.endTurn();
         if (leftInRound == 0) {
@@ -293,9 +300,9 @@ final class Matching {
         return cursors.stream().mapToLong(cursor -> cursor.completeMs).min().orElseThrow();
     }
 
-    private boolean judgeOnceFetched(WaitingRows.Straggler straggler, long nowMs) {
+    private boolean judgeOnceFetched(WaitingRows.Straggler straggler) {
         try {
-            return judge(straggler, nowMs);
+            return judge(straggler);
         } catch (Evicted _) {
             leaveOpen(straggler);
             return false;
@@ -303,7 +310,7 @@ final class Matching {
     }
 
     /** Returns whether the row is dealt with. Otherwise it is in flight, and waits on. */
-    private boolean judge(WaitingRows.Straggler straggler, long nowMs) {
+    private boolean judge(WaitingRows.Straggler straggler) {
         if (ticker.mayHaveTicks() && ticker.seqOf(subjectOf(straggler.row), straggler.key) == straggler.row.seq()) {
             changed = true;
             return true;
@@ -321,14 +328,14 @@ final class Matching {
         if (ref != null
                 && movement.type().isFailure()
                 && !(others.isInRange(ref) && books.ownership().owns(ref.owner()))) {
-            return forward(straggler, new ReconcileCommand.TakeBack(movement, ref));
+            return forward(straggler, ref);
         }
         if (!books.ownership().owns(ref == null ? movement.id() : ref.owner())) {
             // Around a split both shards are sent the row, and the other one judges it.
             return true;
         }
         if (movement.type().isFailure()) {
-            return judgeFailure(straggler, ref, nowMs);
+            return judgeFailure(straggler, ref);
         }
         Step step = movement.type().isUnknown() && ref != null ? books.stepOf(ref) : null;
         if (step != null && step.isOpen()) {
@@ -398,8 +405,8 @@ final class Matching {
     }
 
     /** The row may have got its reference in this reading of the feed, and not in the one that its owner had. */
-    private boolean forward(WaitingRows.Straggler straggler, ReconcileCommand.TakeBack failure) {
-        boolean isTaken = others.forward(failure);
+    private boolean forward(WaitingRows.Straggler straggler, OperationRef ref) {
+        boolean isTaken = others.forward(FailureRow.commandFor(straggler.row, ref, state.failureRows()), ref);
         changed |= isTaken;
         if (!isTaken) {
             leaveOpen(straggler);
@@ -431,13 +438,13 @@ final class Matching {
         return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler, ref, List.of());
     }
 
-    private boolean judgeFailure(WaitingRows.Straggler straggler, @Nullable OperationRef ref, long nowMs) {
+    private boolean judgeFailure(WaitingRows.Straggler straggler, @Nullable OperationRef ref) {
         Settlements.Row row = straggler.row;
         return switch (ref == null
-                ? FailureRow.withoutOwner(row, rows, breaks)
+                ? FailureRow.withoutOwner(row, rows, state.breaks())
                 : FailureRow.judge(row, ref, books, history, rows)) {
             case NEWS -> {
-                book(straggler, new ReconcileCommand.TakeBack(row.movement(), requireNonNull(ref)));
+                book(straggler, FailureRow.commandFor(row, requireNonNull(ref), state.failureRows()));
                 yield false;
             }
             case WAITING -> false;
@@ -445,18 +452,22 @@ final class Matching {
                 changed = true;
                 yield true;
             }
-            case ALONE -> {
-                // If so many rows wait that no more are fetched, the feed's end is never reached.
-                boolean isDue = cursors.stream().anyMatch(this::wantsRows)
-                        ? completeMs() >= straggler.sinceMs + FEED_GRACE_MS
-                        : nowMs >= straggler.sinceMs + STRAGGLE_AFTER_MS;
-                if (!isDue) {
-                    leaveOpen(straggler);
-                }
-                yield isDue && report(straggler, ref, List.of());
-            }
+            case ALONE -> isOverdue(straggler, straggler.sinceMs) && report(straggler, ref, List.of());
+            case DUPLICATE -> reportAs(Difference.Cause.DUPLICATE, straggler, ref);
             case BREAK -> report(straggler, ref, List.of());
         };
+    }
+
+    /** Whether another row, which the gateway should have had at this time, would have come by now. */
+    private boolean isOverdue(WaitingRows.Straggler straggler, long dueMs) {
+        // If so many rows wait that no more are fetched, the feed's end is never reached.
+        boolean isOverdue = cursors.stream().anyMatch(this::wantsRows)
+                ? completeMs() >= dueMs + FEED_GRACE_MS
+                : turnMs >= dueMs + STRAGGLE_AFTER_MS;
+        if (!isOverdue) {
+            leaveOpen(straggler);
+        }
+        return isOverdue;
     }
 
     private void book(WaitingRows.Straggler straggler, ReconcileCommand fact) {
@@ -506,11 +517,24 @@ final class Matching {
             return false;
         }
         Settlements.Row row = straggler.row;
+        if (ref != null
+                && hasFailureRows.test(keys.gatewayOf(row))
+                && state.failureRows().isLackingFor(row.movement(), ref)) {
+            straggler.declinedMs = Math.min(straggler.declinedMs, turnMs);
+            return isOverdue(straggler, straggler.declinedMs)
+                    && !rows.has(row.with(row.movement().failure(), row.gateway()))
+                    && reportAs(Difference.Cause.DECLINED_BUT_SETTLED, straggler, ref);
+        }
         boolean hasFailed = !row.movement().type().isLateFact()
                 && LateFact.find(history, OperationName.of(ref, row.movement().id()), books.shard()) != null;
         found.add(UnmatchedRow.differenceOf(
                 row, ref, hasFailed, own, waiting -> takeRecord(waiting, keys.gatewayOf(row))));
         return true;
+    }
+
+    private boolean reportAs(Difference.Cause cause, WaitingRows.Straggler straggler, @Nullable OperationRef ref) {
+        return found.add(UnmatchedRow.differenceOf(straggler.row, ref, false, List.of(), _ -> false)
+                .because(cause));
     }
 
     /** One that has waited since before V0_4 is under its bare fingerprint. */
@@ -568,16 +592,5 @@ final class Matching {
             cursor.takenSeq = in.number();
             cursor.fetchedSeq = rows.resumeAfter(cursor.gateway, cursor.takenSeq);
         }
-    }
-
-    /** A parent's progress as its child's. */
-    static byte[] translate(Decoder progress, CopiedPositions positions) {
-        if (progress.remaining() == 0) {
-            return new byte[0];
-        }
-        Encoder out = new Encoder();
-        WaitingRecords.translate(progress, positions, out);
-        progress.copyRest(out);
-        return out.toBytes();
     }
 }

@@ -9,5 +9,5 @@ interface OtherShards {
     boolean isInRange(OperationRef ref);
 
     /** Hands a failure to the shard that books it. Call it until it returns that this is done. */
-    boolean forward(ReconcileCommand.TakeBack failure);
+    boolean forward(ReconcileCommand failure, OperationRef parent);
 }

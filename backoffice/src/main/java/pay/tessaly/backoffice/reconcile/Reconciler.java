@@ -1,5 +1,7 @@
 package pay.tessaly.backoffice.reconcile;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +25,9 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.gateway.ProfileInForce;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
@@ -101,6 +105,10 @@ final class Reconciler implements Duty {
         courier =
                 new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
         matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
+        var shared = new ProfileInForce(reactor, null);
+        matching.expectFailureRows(gateway -> gateway < roster().count()
+                && requireNonNullElse(roster().all().get(gateway).profile(), shared.get())
+                        .has(GatewayProfile.Feature.FAILURE_ROWS));
         unarchived = new UnarchivedRows(state);
         if (leader.gate().isStandby()) {
             matching.standBy(unarchived::notice);
@@ -328,6 +336,7 @@ final class Reconciler implements Duty {
     private @Nullable Answer screen(ReconcileCommand command) {
         return switch (command) {
             case ReconcileCommand.TakeBack fact -> redirect(fact.parent().owner());
+            case ReconcileCommand.TakeFailureRow row -> redirect(row.parent().owner());
             case ReconcileCommand.Reinstate record -> redirect(record.checkout());
             case ReconcileCommand.BookRow row -> redirect(row.row().id());
             case ReconcileCommand.FailedElsewhere told -> {

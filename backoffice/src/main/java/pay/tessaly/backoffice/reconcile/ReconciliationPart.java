@@ -73,6 +73,6 @@ public record ReconciliationPart(Reconciliation state) implements Part, Splittin
     public void take(Decoder in, FeatureLevel written, CopiedPositions positions) {
         state.takeOverFailures(in, written);
         state.breaks().takeOver(in);
-        state.takeOver(Matching.translate(in.nested(), positions));
+        state.takeOver(WaitingRecords.translate(in.nested(), positions));
     }
 }

@@ -202,8 +202,19 @@ final class WaitingRecords {
         };
     }
 
+    /** A parent's progress as its child's. */
+    static byte[] translate(Decoder progress, CopiedPositions positions) {
+        if (progress.remaining() == 0) {
+            return new byte[0];
+        }
+        Encoder out = new Encoder();
+        translate(progress, positions, out);
+        progress.copyRest(out);
+        return out.toBytes();
+    }
+
     /** Writes what a parent has saved as its child's. Of the records that wait, it keeps those that the child has. */
-    static void translate(Decoder saved, CopiedPositions positions, Encoder out) {
+    private static void translate(Decoder saved, CopiedPositions positions, Encoder out) {
         record Waiting(long key, long position) {}
         long scanned = saved.number();
         long ownScanned = positions.firstFrom(scanned);

@@ -72,6 +72,9 @@ final class WaitingRows {
         /** It doesn't agree with its saga's record, or is a duplicate. */
         boolean cannotBeTicked;
 
+        /** When its operation was first found to be declined. */
+        long declinedMs = Long.MAX_VALUE;
+
         Straggler(Settlements.Row row, long key, long place, long afterMs, long sinceMs) {
             this.afterMs = afterMs;
             this.row = row;

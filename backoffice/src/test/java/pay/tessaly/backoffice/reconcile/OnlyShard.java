@@ -11,7 +11,7 @@ final class OnlyShard implements OtherShards {
     }
 
     @Override
-    public boolean forward(ReconcileCommand.TakeBack failure) {
+    public boolean forward(ReconcileCommand failure, OperationRef parent) {
         throw new AssertionError("there is no other shard for " + failure);
     }
 }

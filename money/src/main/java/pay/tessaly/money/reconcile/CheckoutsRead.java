@@ -10,6 +10,7 @@ public record CheckoutsRead(Reconciliation state) {
         return switch (command) {
             case ReconcileCommand.Advance advance -> byAdvance(advance.found());
             case ReconcileCommand.TakeBack fact -> Stream.of(fact.parent().owner());
+            case ReconcileCommand.TakeFailureRow row -> Stream.of(row.parent().owner());
             case ReconcileCommand.Reinstate record -> Stream.of(record.checkout());
             case ReconcileCommand.Correct(Correction correction) -> Stream.of(correction.checkout());
             case ReconcileCommand.Told(int count) ->

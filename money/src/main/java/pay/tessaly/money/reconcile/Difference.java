@@ -40,7 +40,10 @@ public record Difference(
         /** Money that came back after its checkout was undone, and that the shopper is still owed. */
         UNDER_REFUNDED,
         WRONG_TYPE,
-        UNKNOWN_ROW;
+        UNKNOWN_ROW,
+
+        /** The row of an operation that the gateway has declined, in a feed that would have its failure's row too. Since V0_6. */
+        DECLINED_BUT_SETTLED;
 
         static final List<Cause> ALL = List.of(values());
 
@@ -137,7 +140,7 @@ public record Difference(
         return new Difference(cause, row, inLedger, reference, checkout, seller, gateway);
     }
 
-    Difference because(Cause other) {
+    public Difference because(Cause other) {
         return new Difference(other, atGateway, inLedger, reference, checkout, seller, gateway);
     }
 

@@ -43,7 +43,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
                                 decline.name(),
                                 state.books().gatewayOf(decline.ref()))
                 : null;
-        if (lacking != null && isRowOf(decline, lacking.either())) {
+        if (lacking != null && isRowOf(decline, lacking.either()) && !lacksFailuresRow(lacking, decline)) {
             state.raise(lacking.recordOnly(), nowMs);
             takeRow(decline, lacking, nowMs);
         }
@@ -80,7 +80,9 @@ record Failures(Reconciliation state) implements Declines.Booker {
     /** Returns whether a side that found no match belongs to a failure, and so is no break. */
     boolean explain(Difference found, long nowMs) {
         if (found.inLedger() == null && found.either().type().isFailure()) {
-            return state.compareWithBookedFailure(found, nowMs);
+            boolean isSecondRow = found.cause() == Difference.Cause.DUPLICATE
+                    && state.failureRows().areKept();
+            return !isSecondRow && state.compareWithBookedFailure(found, nowMs);
         }
         Declines.Saved saved = savedOf(found);
         if (saved == null) {
@@ -92,7 +94,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
             book(decline, nowMs);
             return rowOf(decline) == Row.TAKEN;
         }
-        if (!awaitsRow(decline)) {
+        if (!awaitsRow(decline) || lacksFailuresRow(found, decline)) {
             return false;
         }
         state.countOnBothSides(found.either());
@@ -109,10 +111,16 @@ record Failures(Reconciliation state) implements Declines.Booker {
         return saved != null && isRowOf(saved.decline(), side) ? saved : null;
     }
 
-    private static boolean isRowOf(Decline decline, Movement row) {
+    static boolean isRowOf(Decline decline, Movement row) {
         return row.type().failure() == Movement.failureOf(decline).type()
                 && row.currency().equals(decline.currency())
                 && row.amount() == decline.amount();
+    }
+
+    /** Where the feed has failures' rows, the gateway's word alone cancels no row. */
+    private boolean lacksFailuresRow(Difference row, Decline decline) {
+        return row.cause() == Difference.Cause.DECLINED_BUT_SETTLED
+                && state.failureRows().isLackingFor(row.either(), decline.ref());
     }
 
     private boolean awaitsRow(Decline decline) {

@@ -150,6 +150,11 @@ public record Movement(String id, Type type, String currency, long amount, Strin
                 .orElseThrow());
     }
 
+    /** For an operation that can fail late. */
+    public Movement failure() {
+        return as(requireNonNull(type.failure()));
+    }
+
     Movement as(Type other) {
         return new Movement(id, other, currency, amount, parent, detail);
     }

@@ -23,6 +23,9 @@ public sealed interface ReconcileCommand extends Encodable {
     /** A late fact about one of the shard's operations, from a callback or from the feed. */
     record TakeBack(Movement fact, OperationRef parent) implements ReconcileCommand {}
 
+    /** Like {@link TakeBack}, and {@link FailureRows notes} the row. Since V0_6. */
+    record TakeFailureRow(Movement failure, OperationRef parent, long seq) implements ReconcileCommand {}
+
     /**
      * @param keyName empty until every node runs V0_3
      * @param version the break's, as its caller saw it, or 0 for any. It is 0 until every node runs V0_4
@@ -123,6 +126,11 @@ public sealed interface ReconcileCommand extends Encodable {
             case PostAgain(Break resolved) -> resolved.write(out.number(33));
             case TickRows(List<TickedRows.Tick> ticks) -> out.number(37).list(ticks, TickedRows.Tick::write);
             case TellGatewaysApart(int founded) -> out.number(40).number(founded);
+            case TakeFailureRow(Movement failure, OperationRef parent, long seq) -> {
+                failure.write(out.number(44));
+                parent.write(out);
+                out.number(seq);
+            }
             case Mended() -> out.number(31);
             case FailedElsewhere(Movement failure) -> failure.write(out.number(34));
             case Told(int lateFacts) -> out.number(35).number(lateFacts);
@@ -181,6 +189,7 @@ public sealed interface ReconcileCommand extends Encodable {
             }
             case 33 -> new PostAgain(Break.read(in));
             case 40 -> new TellGatewaysApart(in.count());
+            case 44 -> new TakeFailureRow(Movement.read(in), OperationRef.read(in), in.number());
             case 31 -> new Mended();
             case 34 -> new FailedElsewhere(Movement.read(in));
             case 35 -> new Told(in.count());

@@ -76,6 +76,10 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         return switch (command) {
             case ReconcileCommand.Advance advance -> advance(advance, nowMs);
             case ReconcileCommand.TakeBack(Movement fact, OperationRef parent) -> book(fact, parent, nowMs);
+            case ReconcileCommand.TakeFailureRow row -> {
+                failureRows().note(row);
+                yield book(row.failure(), row.parent(), nowMs);
+            }
             case ReconcileCommand.Resolve asked ->
                 breaks.audited(asked.number(), books.effects(), () -> breaks.resolve(asked, nowMs));
             case ReconcileCommand.Reinstate record -> reinstate(record, nowMs);
@@ -486,6 +490,10 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     @Override
     public Ledger.Forgotten forgottenPayouts() {
         return forgottenPayouts;
+    }
+
+    public FailureRows failureRows() {
+        return new FailureRows(history, books);
     }
 
     @Override

@@ -27,8 +27,11 @@ public final class Declines {
         static final List<Row> ALL = List.of(values());
     }
 
-    /** @param gateway in whose feed the row is. It is kept only for {@link Row#MATCHED_HERE} */
-    public record Saved(Decline decline, Row row, GatewayNumber gateway) implements Encodable {
+    /**
+     * @param gateway in whose feed the row is. It is kept only for {@link Row#MATCHED_HERE}
+     * @param isWatched whether it was saved from V0_6 on, since when the rows of failures are noted
+     */
+    public record Saved(Decline decline, Row row, GatewayNumber gateway, boolean isWatched) implements Encodable {
         @Override
         public void write(Encoder out) {
             decline.ref().write(Origin.UNKNOWN.at(gateway).writeIfKnown(out));
@@ -36,12 +39,18 @@ public final class Declines {
                     .text(decline.currency())
                     .number(decline.amount())
                     .choice(row);
+            if (isWatched) {
+                out.flag(true);
+            }
         }
 
         public static Saved read(Decoder in) {
             GatewayNumber gateway = Origin.readIfKnown(in).gateway();
             return new Saved(
-                    new Decline(OperationRef.read(in), in.text(), in.text(), in.number()), in.choice(Row.ALL), gateway);
+                    new Decline(OperationRef.read(in), in.text(), in.text(), in.number()),
+                    in.choice(Row.ALL),
+                    gateway,
+                    in.remaining() > 0 && in.flag());
         }
     }
 
@@ -104,7 +113,10 @@ public final class Declines {
 
     private void save(Decline decline, Row row, GatewayNumber gateway) {
         String key = key(decline.name().storedAt(level.get()), decline.currency(), decline.amount());
-        history.append(Stored.DECLINE, key, new Saved(decline, row, gateway));
+        history.append(
+                Stored.DECLINE,
+                key,
+                new Saved(decline, row, gateway, level.get().atLeast(FeatureLevel.V0_6)));
     }
 
     public boolean contains(OperationName operation, String currency, long amount) {

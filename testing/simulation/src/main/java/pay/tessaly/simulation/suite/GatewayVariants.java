@@ -35,6 +35,11 @@ final class GatewayVariants {
     static Stream<Listed> of(List<Listed> plain) {
         return Stream.of(
                         variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
+                        variants(
+                                plain,
+                                "failure-rows-",
+                                Map.of("reconcile", 3, "split-books", 1),
+                                GatewayVariants::promiseFailureRows),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
                         variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
                         variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve),
@@ -44,6 +49,10 @@ final class GatewayVariants {
 
     private static void closeKeys(World world) {
         world.declare(new GatewayProfile(30_000, 2000, true, true, Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
+    }
+
+    private static void promiseFailureRows(World world) {
+        world.declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.FAILURE_ROWS)));
     }
 
     private static void lengthenIds(World world) {

@@ -8,8 +8,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import tools.jackson.databind.JsonNode;
 
 /** The feed has a row under one of the cluster's references that no call explains. */
 class ForeignRowsTest extends DoubtWorld {
@@ -30,7 +30,6 @@ class ForeignRowsTest extends DoubtWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "settled-row-of-declined-payment-vanishes", withExceptions = AssertionError.class)
     void aPayoutThatWasAnsweredAsDeclinedAndYetSettledIsABreak() {
         declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.FAILURE_ROWS)));
         world.gateway()
@@ -41,11 +40,17 @@ class ForeignRowsTest extends DoubtWorld {
         time.passMs(60_000);
         Violation.unless(status(PAYOUT).equals("failed"), "the payout wasn't declined");
 
-        assertThat(breaks()).isNotEmpty();
+        assertThat(breaks()).containsExactly("declined_but_settled");
+        assertThat(world.client().get("/v1/late-facts").path("late_facts")).isEmpty();
+        assertBooks(1400, 1);
+
+        String row = world.gateway().settlements().lines().toList().getLast();
+        addRow(row.substring(row.indexOf(',') + 1).replace(",payout,", ",payout_failure,"));
+
+        assertBooks(1500, 0);
     }
 
     @Test
-    @ExpectedToFail(value = "doubled-failure-row-opens-no-break", withExceptions = AssertionError.class)
     void aFailuresSecondRowIsABreak() {
         world.gateway()
                 .control(
@@ -60,6 +65,19 @@ class ForeignRowsTest extends DoubtWorld {
         addRow(row.substring(row.indexOf(',') + 1));
 
         assertThat(breaks()).containsExactly("duplicate");
+        assertBooks(1500 - 2 * Long.parseLong(row.split(",", -1)[6]), 1);
+    }
+
+    private void assertBooks(long balance, int openBreaks) {
+        JsonNode status = world.client().get("/v1/reconciliation");
+        assertThat(List.of(
+                        "/currencies/0/gateway",
+                        "/currencies/0/ledger",
+                        "/currencies/0/clearing",
+                        "/feeds/0/balances/0/amount"))
+                .extracting(figure -> status.at(figure).asLong())
+                .containsOnly(balance);
+        assertThat(status.path("open_breaks").asInt()).isEqualTo(openBreaks);
     }
 
     private void addRow(String afterSeq) {
