@@ -9,6 +9,7 @@ import { exactlyOnceTests } from "./exactly-once.js";
 import { failureTests } from "./failures.js";
 import { assertCountsAreUnknown, healthTests } from "./health.js";
 import { onCallTests } from "./on-call.js";
+import { statementTests } from "./statements.js";
 import { sumTests } from "./sums.js";
 import { trueWordsTests } from "./true-words.js";
 
@@ -156,6 +157,7 @@ backOfficeTests();
 exactlyOnceTests();
 trueWordsTests();
 sumTests();
+statementTests();
 failureTests();
 onCallTests();
 

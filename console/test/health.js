@@ -8,7 +8,7 @@ import { api, open, page, see, sell, visit } from "./browser.js";
 const figure = (label) => page.locator(".figure").filter({ has: page.getByText(label, { exact: true }) });
 
 /** Changes the node's answers on their way to the page. @type {(path: string, change: (answer: any) => void) => Promise<unknown>} */
-const alter = (path, change) =>
+export const alter = (path, change) =>
   page.route(`**${path}`, async (route) => {
     const json = await api("GET", path);
     change(json);
@@ -25,7 +25,7 @@ export function healthTests() {
     const gift = { debit: "platform:adjustments", credit: "seller:kiwi:payable", currency: "NZD", amount: 4000 };
     await api("PUT", "/v1/sellers/kiwi/adjustments/gift", { ...gift, reason: "a gift" });
     await api("PUT", "/v1/sellers/kiwi/payouts/gift?wait=60", { currency: "NZD", amount: 4000 });
-    await see("Gateway 1 is overdrawn by NZ$40.00");
+    await see("The gateway gateway-1 is overdrawn by NZ$40.00");
     await figure("Totals").getByText("Not reconciled").waitFor();
     await sell("kiwi", { currency: "NZD", legs: [{ seller: "kiwi", amount: 4000 }] });
     await figure("Totals").getByText("Match").waitFor();

@@ -59,7 +59,7 @@ export function onCallTests() {
     await visit("audit?from=2000-01-01");
     await page.getByLabel("Actor").fill(MARKUP);
     await press("Filter");
-    await row(/with the key admin Refund created noted audited audited \$1\.30/).waitFor();
+    await row(/admin <img.* Refund requested noted audited audited \$1\.30/).waitFor();
     await page.getByRole("row").nth(2).waitFor({ state: "detached" });
     await see(MARKUP);
   });

@@ -9,8 +9,8 @@ import { money, plural, words } from "./format.js";
 import { readHolds } from "./holds.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
-import { leftOf, refundableOf } from "./refunded.js";
-import { nameOf, shareFields, sharesIn } from "./shares.js";
+import { isCaptured, leftOf, refundableOf } from "./refunded.js";
+import { division, nameOf, shareFields, sharesIn } from "./shares.js";
 import { followed } from "./toasts.js";
 
 /** Whether to offer a call that needs this scope. The node checks it again. @param {string} scope */
@@ -71,7 +71,12 @@ export function refund({ id, legs, currency }, refunds) {
       fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), ...shareFields(), reasonField()],
       effect: (field) => ({
         sum: spelledOut(amountIn(field), currency),
-        text: `goes back to the shopper, from the leg of ${field("seller")}.${sharesIn(field, currency).text}`,
+        text:
+          (division(
+            legs.filter((leg) => nameOf(leg) === field("seller")).map((leg) => leg.capture ?? leg),
+            amountIn(field),
+            currency,
+          ) || `goes back to the shopper, from the leg of ${field("seller")}.`) + sharesIn(field, currency).text,
         verb: `Refund ${money(amountIn(field), currency)}`,
       }),
     },
@@ -94,6 +99,7 @@ const reasonField = () => input("Reason (optional)", "reason", "", false);
 export function refundAll(checkout, refunds) {
   const { id, currency } = checkout;
   const shown = refundableOf(checkout);
+  const sold = checkout.legs.filter(isCaptured).map((leg) => leg.capture ?? leg);
   const list = url`/v1/checkouts/${id}/full-refunds`;
   /** @type {Once<Transfer & {refunds: Refund[]}>} */
   const once = new Once("refund", list, (saved) => `of all that remained, ${money(saved.amount, currency)},`, {
@@ -114,7 +120,7 @@ export function refundAll(checkout, refunds) {
       fields: [once.element, reasonField()],
       effect: {
         sum: spelledOut(shown, currency),
-        text: "goes back to the shopper.",
+        text: division(sold, shown, currency) || "goes back to the shopper.",
         verb: `Give back ${money(shown, currency)}`,
       },
     },
@@ -149,7 +155,7 @@ function signaled({ id, status, reason = "", decline_code, finished_at }, action
 }
 
 /** @type {(checkout: Checkout, action: "capture" | "cancel") => void} */
-export function signal({ id, total, currency }, action) {
+export function signal({ id, legs, total, currency }, action) {
   const title = `${words(action)} checkout ${id}`;
   const { lead, text, verb } = {
     capture: {
@@ -164,7 +170,8 @@ export function signal({ id, total, currency }, action) {
     },
   }[action];
   const path = url`/v1/checkouts/${id}`;
-  ask({ title, lead, effect: { sum: spelledOut(total, currency), text, verb } }, async () =>
+  const effect = { sum: spelledOut(total, currency), text: division(legs, total, currency) || text, verb };
+  ask({ title, lead, effect }, async () =>
     followed(/** @type {Checkout} */ (await call("POST", `${path}/${action}${WAIT}`)), {
       subject: title,
       path,

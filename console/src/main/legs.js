@@ -10,7 +10,7 @@ import { ask, input } from "./dialog.js";
 import { h } from "./dom.js";
 import { money } from "./format.js";
 import { button } from "./parts.js";
-import { nameOf } from "./shares.js";
+import { division, nameOf } from "./shares.js";
 import { followed } from "./toasts.js";
 
 const ALONE = "The other legs must then be captured or canceled one by one.";
@@ -48,7 +48,9 @@ function capture({ id, currency }, leg) {
       fields: [input(`Amount in ${currency}`, "amount")],
       effect: (field) => ({
         sum: spelledOut(amountIn(field), currency),
-        text: `is charged to the shopper, of the ${money(amount, currency)} that was ordered.`,
+        text:
+          division([leg], amountIn(field), currency) ||
+          `is charged to the shopper, of the ${money(amount, currency)} that was ordered.`,
         verb: `Capture ${money(amountIn(field), currency)}`,
       }),
     },
@@ -69,7 +71,7 @@ function cancel({ id, currency }, leg) {
       lead: `It can't be captured afterwards. ${ALONE}`,
       effect: {
         sum: spelledOut(amount, currency),
-        text: "stays with the shopper.",
+        text: division([leg], amount, currency) || "stays with the shopper.",
         verb: `Cancel the sale of ${money(amount, currency)}`,
       },
     },

@@ -24,9 +24,11 @@ export const totalOf = ({ status, legs }) =>
 /** @param {Leg} leg */
 export const leftOf = (leg) => Math.max(0, (leg.capture ?? leg).amount - (leg.refunded ?? 0) - (leg.charged_back ?? 0));
 
+/** @param {Leg} leg */
+export const isCaptured = (leg) => leg.status === "captured";
+
 /** What a full refund would give back. @param {Checkout} checkout */
-export const refundableOf = ({ legs }) =>
-  legs.filter((leg) => leg.status === "captured").reduce((sum, leg) => sum + leftOf(leg), 0);
+export const refundableOf = ({ legs }) => legs.filter(isCaptured).reduce((sum, leg) => sum + leftOf(leg), 0);
 
 /** The leg's refunds that the gateway has yet to pay. @type {(leg: Leg, refunds: Refund[]) => number} */
 export const waitingOf = (leg, refunds) =>

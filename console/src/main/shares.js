@@ -27,6 +27,28 @@ export const tenders = ({ funding, card_amount }, currency) =>
     ),
   );
 
+/**
+ * Who pays or gets some of these legs' money, as a sentence. It is empty if that is the card alone.
+ *
+ * @type {(legs: (Funded & {amount: number})[], amount: number, currency: string) => string}
+ */
+export function division(legs, amount, currency) {
+  const whole = legs.reduce((all, leg) => all + leg.amount, 0);
+  const parts = new Map([
+    ["the card", legs.reduce((all, leg) => all + (leg.funding ? (leg.card_amount ?? 0) : leg.amount), 0)],
+  ]);
+  for (const share of legs.flatMap((leg) => leg.funding ?? [])) {
+    parts.set(share.source, (parts.get(share.source) ?? 0) + share.amount);
+  }
+  if (parts.size === 1) {
+    return "";
+  }
+  // What a part gives each depends on the leg's earlier refunds and chargebacks, so no figure is guessed.
+  return amount === whole
+    ? `is divided: ${[...parts].map(([who, part]) => `${who} ${money(part, currency)}`).join(", ")}.`
+    : `is divided between ${[...parts.keys()].join(" and ")}. The card's part of the whole ${money(whole, currency)} is ${money(parts.get("the card") ?? 0, currency)}.`;
+}
+
 const SHARES = [
   { field: "fee", label: "Fee to give back", words: "of the fee goes back" },
   { field: "tax", label: "Tax to give back", words: "of the tax goes back" },

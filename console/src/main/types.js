@@ -34,8 +34,8 @@
  * @property {{open: number, accepted_per_s: number, finished_per_s: Record<string, number>, finish_ms?: Latency}} checkouts
  * @property {{per_s: number, refused_per_s: number, submit_ms?: Latency, read_ms?: Latency, refusals: Refusal[]}} requests
  * @property {GatewayFigures} gateway all of them together
- * @property {(GatewayFigures & {name: string, state: string})[]} gateways
- * @property {{lag_ms: number, cut_age_ms?: number}} [archive]
+ * @property {(GatewayFigures & {name: string, state: string, takes_plain_orders?: boolean})[]} gateways
+ * @property {{lag_ms: number, cut_age_ms?: number, wait?: boolean}} [archive]
  * @property {{count: number, oldest_ms: number}} unknown_outcomes
  * @property {{entries: number, lag_ms: number}} outbox
  */

@@ -13,8 +13,11 @@ import { partyLink } from "../shares.js";
 export async function auditPage({ query }) {
   const [to, key, actor] = [query.get("to"), query.get("key"), query.get("actor")];
   const from = query.get("from") ?? to ?? new Date().toISOString().slice(0, 10);
+  const isBackwards = Boolean(to && to < from);
   /** @type {Paged & {events: Act[]}} */
-  const page = await get(`/v1/audit${search({ from, to, key, actor, limit: "50", after: query.get("after") })}`);
+  const page = isBackwards
+    ? { events: [] }
+    : await get(`/v1/audit${search({ from, to, key, actor, limit: "50", after: query.get("after") })}`);
   return [
     heading("Audit", "Who asked for what, oldest first. Days are in UTC."),
     filters(
@@ -24,26 +27,37 @@ export async function auditPage({ query }) {
       filterField("Key", "key", key),
       filterField("Actor", "actor", actor),
     ),
-    table(
-      page.events,
-      [
-        ["Time (UTC)", (each) => quiet(time(each.timestamp))],
-        ["Who", (each) => [name(each.actor ?? each.key), each.actor && h("div.quiet", {}, `with the key ${each.key}`)]],
+    isBackwards && h("p.error", { role: "alert" }, "The last day is before the first."),
+    !isBackwards &&
+      table(
+        page.events,
         [
-          "What",
-          (each) => [words(each.type.replace(".", "_")), each.subject && h("div.quiet", {}, name(each.subject))],
+          ["Time (UTC)", (each) => quiet(time(each.timestamp))],
+          ["Key", (each) => name(each.key)],
+          ["Actor", (each) => each.actor && name(each.actor)],
+          [
+            "What",
+            (each) => [
+              words(each.type.replace(/^(payout|refund)\.created$/, "$1.requested").replace(".", "_")),
+              each.subject && h("div.quiet", {}, name(each.subject)),
+            ],
+          ],
+          [
+            "For",
+            (each) => [
+              each.checkout && h("div", {}, checkoutLink(each.checkout)),
+              partyLink(each, each.currency ?? ""),
+            ],
+            "wide",
+          ],
+          ["Amount", ({ amount, currency }) => (amount && currency ? sum(amount, currency) : null), "number"],
         ],
-        [
-          "For",
-          (each) => [each.checkout && h("div", {}, checkoutLink(each.checkout)), partyLink(each, each.currency ?? "")],
-          "wide",
-        ],
-        ["Amount", ({ amount, currency }) => (amount && currency ? sum(amount, currency) : null), "number"],
-      ],
-      page.more
-        ? empty("Nothing among these", "The next page goes on.")
-        : empty("Nothing was done", "Try an earlier first day."),
-    ),
+        page.more
+          ? empty("Nothing among these", "The next page goes on.")
+          : key || actor
+            ? empty("Nothing matches", "Try another key, actor or first day.")
+            : empty("Nothing was done", "Try an earlier first day."),
+      ),
     pager(page.more ? page : {}, query),
   ];
 }

@@ -1,9 +1,9 @@
 // What the gateway did by itself, long after a payment.
 
-/** @import { LateFact, Paged, Place } from "../types.js" */
+/** @import { Checkout, LateFact, Paged, Place } from "../types.js" */
 import { may } from "../actions.js";
 import { spelledOut } from "../amounts.js";
-import { call, get, search, url } from "../api.js";
+import { Problem, call, get, search, url } from "../api.js";
 import { ask } from "../dialog.js";
 import { h } from "../dom.js";
 import { money, time, words } from "../format.js";
@@ -41,6 +41,30 @@ const concerns = ({ type, checkout, refund, payout, parent = "" }) => [
   type.startsWith("payout_") && h("a.id", { href: url`#/checkouts?find=${parent}` }, payout ?? parent),
 ];
 
+/** Why its cost can't be taken over, or empty. @param {LateFact} chargeback */
+async function whySettled(chargeback) {
+  const { id, checkout = "", seller, parent, currency } = chargeback;
+  /** @type {[Promise<{fee: number, tax: number, platform_share: number} | undefined>, Promise<Checkout>, Promise<{late_facts: LateFact[]}>]} */
+  const reads = [
+    get(url`/v1/late-facts/${id}/allocation`).catch((failure) =>
+      failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
+    ),
+    get(url`/v1/checkouts/${checkout}`),
+    get(`/v1/late-facts${search({ order: "newest", type: "chargeback_reversal", seller, limit: "25" })}`),
+  ];
+  const [moved, { legs }, wins] = await Promise.all(reads);
+  if (!legs.find((leg) => nameOf(leg) === nameOf(chargeback))?.charged_back) {
+    return wins.late_facts.some((win) => win.parent === parent) ? "Won" : "The seller bears nothing";
+  }
+  return moved ? `${money(moved.fee + moved.tax + moved.platform_share, currency)} was taken over` : "";
+}
+
+/** @param {LateFact} fact */
+async function withCost(fact) {
+  const settled = fact.type === "chargeback" && (await whySettled(fact).catch(() => "Unknown"));
+  return { ...fact, cost: settled === "" ? may("finance") && button("Take over", () => allocate(fact)) : settled };
+}
+
 /** @param {LateFact} chargeback */
 function allocate(chargeback) {
   const { id, amount, currency } = chargeback;
@@ -60,6 +84,10 @@ function allocate(chargeback) {
       },
     },
     async (field) => {
+      const settled = await whySettled(chargeback);
+      if (settled) {
+        throw new Error(`nothing was sent, since this chargeback has changed. ${settled}`);
+      }
       await call("PUT", url`/v1/late-facts/${id}/allocation`, sharesIn(field, currency).amounts);
       return `The platform bears that in place of ${nameOf(chargeback)}.`;
     },
@@ -95,14 +123,14 @@ export async function chargebacksPage({ query }) {
       filterField("Seller", "seller", seller),
     ),
     table(
-      page.late_facts,
+      await Promise.all(page.late_facts.map(withCost)),
       [
         ["Amount", (each) => sum(each.amount, each.currency), "number"],
         ["What", (each) => [NAMES[each.type] ?? words(each.type), h("div.quiet", {}, code(each.gateway_operation))]],
         ["Seller", (each) => partyLink(each, each.currency)],
         ["For", concerns, "wide"],
         ["Booked (UTC)", (each) => quiet(time(each.booked_at)), "number"],
-        ["Cost", (each) => each.type === "chargeback" && may("finance") && button("Take over", () => allocate(each))],
+        ["Cost", (each) => each.cost],
       ],
       type || seller
         ? empty("Nothing matches", page.next ? "The next page looks further back." : "Try another filter.")

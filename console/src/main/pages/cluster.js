@@ -5,6 +5,8 @@ import { Problem, get, url } from "../api.js";
 import { h } from "../dom.js";
 import { count, plural, sentence, time, words } from "../format.js";
 import { badge, code, figure, heading, notice, quiet, section, table } from "../parts.js";
+import { history } from "../pulse.js";
+import { archiveNotice } from "./overview.js";
 
 /** @typedef {{name: string, label: string, href: string, state: string, tone: Tone}} Spot */
 
@@ -195,7 +197,7 @@ export async function clusterPage({ query }) {
       picked ? `Showing ${picked}.` : "Choose a node to see its shards, or a shard to see its nodes.",
       picked && h("a.button", { href: "#/cluster" }, "Show all"),
     ),
-    h("div", {}, caveat, failingChecks(pickedNodes)),
+    h("div", {}, caveat, history.slice(-1).map(archiveNotice), failingChecks(pickedNodes)),
     h(
       "div.figures",
       {},

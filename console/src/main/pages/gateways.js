@@ -4,6 +4,7 @@ import { call, get, url } from "../api.js";
 import { ask, input } from "../dialog.js";
 import { h } from "../dom.js";
 import { badge, button, code, heading, name, table } from "../parts.js";
+import { takePulse } from "../pulse.js";
 
 /**
  * @typedef {"active" | "draining" | "retired" | "closed"} State
@@ -15,7 +16,7 @@ const STATES = {
   active: { verb: "Activate", lead: "It gets new orders again.", next: ["draining"] },
   draining: {
     verb: "Drain",
-    lead: "It gets no new orders. Its captures, refunds and payouts go on.",
+    lead: "It gets no new orders, and one that has no other active gateway is refused. Its captures, refunds and payouts go on.",
     next: ["active", "retired"],
   },
   retired: {
@@ -34,6 +35,9 @@ const STATES = {
 const secret = (label, field, required) =>
   h("label.field", {}, label, h("input", { name: field, type: "password", required, autocomplete: "off" }));
 
+/** @type {() => Promise<Gateway[]>} */
+const readAll = async () => /** @type {{gateways: Gateway[]}} */ (await get("/v1/gateways")).gateways;
+
 /** @param {Gateway} [known] */
 function edit(known) {
   const question = {
@@ -49,7 +53,12 @@ function edit(known) {
       secret("Webhook secret", "webhook_secret", !known),
     ],
   };
+  let added = "";
   ask(question, async (field) => {
+    if (!known && field("name") !== added && (await readAll()).some((each) => each.name === field("name"))) {
+      throw new Error(`there is a gateway ${field("name")} already; change that one, or choose another name`);
+    }
+    added = known ? "" : field("name");
     const given = ["url", "key", "webhook_secret"].filter((each) => field(each));
     const body = Object.fromEntries(given.map((each) => [each, field(each)]));
     /** @type {Gateway} */
@@ -67,10 +76,9 @@ function move(gateway, state) {
   });
 }
 
-/** @param {Gateway} gateway */
-const health = (gateway) => [
-  !["retired", "closed"].includes(gateway.state) &&
-    (gateway.healthy ? badge("healthy", "good") : badge("unhealthy", "bad")),
+/** @param {Gateway} gateway @param {string} seen */
+const health = (gateway, seen) => [
+  !["retired", "closed"].includes(gateway.state) && (gateway.healthy ? badge(seen) : badge("unhealthy", "bad")),
   gateway.problem && h("div.quiet", {}, gateway.problem),
   gateway.needs_webhook_secret && h("div.quiet", {}, "Its callbacks are refused until it is given a webhook secret."),
 ];
@@ -82,8 +90,9 @@ const actions = (gateway) => [
 ];
 
 export async function gatewaysPage() {
-  /** @type {{gateways: Gateway[]}} */
-  const { gateways } = await get("/v1/gateways");
+  const gateways = await readAll();
+  // An only gateway is never probed, so just its latest calls say how it is.
+  const seen = gateways.length === 1 ? (await takePulse()).gateway.health.replace("idle", "unknown") : "healthy";
   return [
     heading(
       "Gateways",
@@ -94,7 +103,7 @@ export async function gatewaysPage() {
       ["Gateway", (each) => [name(each.name), h("div.quiet", {}, code(each.url))]],
       ["State", (each) => badge(each.state)],
       ["Orders", (each) => (each.takes_plain_orders ? "Plain, and those that name it" : "Those that name it")],
-      ["Health", health, "wide"],
+      ["Health", (each) => health(each, seen), "wide"],
       ["Actions", actions, "number"],
     ]),
   ];

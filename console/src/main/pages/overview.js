@@ -67,8 +67,32 @@ const isInUse = ({ state }) => ["active", "draining"].includes(state);
 /** @param {Overview["gateways"][number]} gateway */
 const isAiling = (gateway) => isInUse(gateway) && ["degraded", "down"].includes(gateway.health);
 
+/** @param {Overview["gateways"]} gateways */
+function whyOrdersAreRefused(gateways) {
+  const active = gateways.filter(({ state }) => state === "active");
+  if (active.length === 0) {
+    return "No gateway is active";
+  }
+  const idle = gateways.filter((each) => each.takes_plain_orders && each.state !== "active");
+  return idle.length > 0 && !active.some((each) => each.takes_plain_orders)
+    ? "No active gateway takes plain orders"
+    : "";
+}
+
+/** @type {(now: Overview) => Element | false} */
+export function archiveNotice({ archive }) {
+  if (!archive || archive.lag_ms <= SLOW_ARCHIVE_MS) {
+    return false;
+  }
+  const behind = `${duration(archive.lag_ms)} behind`;
+  const title = archive.wait ? `Payments wait for the archive, which is ${behind}` : `The archive is ${behind}`;
+  return notice(archive.wait ? "bad" : "warn", title, "Its store is slow or out of reach. Run tpay archive status.");
+}
+
 /** What needs attention, worst first. @param {Overview} now */
-export function warnings({ archive, books, cluster, gateways, paused }) {
+export function warnings(now) {
+  const { books, cluster, gateways, paused } = now;
+  const whyRefused = whyOrdersAreRefused(gateways);
   const silent = cluster.silent_nodes;
   const names = silent.slice(0, NAMES_SHOWN).join(", ") + (silent.length > NAMES_SHOWN ? " and others" : "");
   const map = () => link("#/cluster", "See the cluster");
@@ -87,6 +111,8 @@ export function warnings({ archive, books, cluster, gateways, paused }) {
         "Their requests are refused, and can be sent again.",
         map(),
       ),
+    whyRefused && notice("bad", whyRefused, "A new order is refused unless it names an active gateway."),
+    archiveNotice(now),
     silent.length > 0 &&
       notice("warn", `${plural(silent.length, "node")} didn't answer`, `These figures leave out ${names}.`, map()),
     (cluster.impaired_nodes > 0 || cluster.failing_checks.length > 0) &&
@@ -108,13 +134,7 @@ export function warnings({ archive, books, cluster, gateways, paused }) {
           link("#/checkouts?show=stuck", "See stuck checkouts"),
         ),
       ),
-    archive &&
-      archive.lag_ms > SLOW_ARCHIVE_MS &&
-      notice(
-        "warn",
-        `The archive is ${duration(archive.lag_ms)} behind`,
-        "Its store is slow or out of reach. Run tpay archive status.",
-      ),
+
     paused.length > 0 && notice("warn", `New ${paused.join(" and ")} are paused`, "Work that was accepted goes on."),
   ];
 }
@@ -132,6 +152,7 @@ function figures(now) {
   const isWhole = isAllLed(now);
   const inUse = gateways.filter(isInUse);
   const ailing = gateways.filter(isAiling);
+  const whyRefused = whyOrdersAreRefused(gateways);
   const unled = "A shard has no leader";
   const bookNotes = {
     balanced: "Debits equal credits",
@@ -146,8 +167,8 @@ function figures(now) {
       ? figure(
           "Gateways",
           `${inUse.length - ailing.length} of ${inUse.length}`,
-          ailing.map(({ name, health }) => `${name} is ${health}`).join(", ") || "All are well",
-          ailing.length ? "warn" : "good",
+          ailing.map(({ name, health }) => `${name} is ${health}`).join(", ") || whyRefused || "All are well",
+          whyRefused ? "bad" : ailing.length ? "warn" : "good",
         )
       : figure("Card gateway", words(gateway.health), gatewayNote(gateway), toneOf(gateway.health)),
     figure(
@@ -171,11 +192,13 @@ function figures(now) {
     now.archive &&
       figure(
         "Archive lag",
-        duration(now.archive.lag_ms),
+        isWhole || now.archive.lag_ms > SLOW_ARCHIVE_MS ? duration(now.archive.lag_ms) : "Unknown",
         now.archive.cut_age_ms === undefined
-          ? "Of the oldest entry"
+          ? isWhole
+            ? "Of the oldest entry"
+            : unled
           : `A restore loses ${duration(now.archive.cut_age_ms)}`,
-        now.archive.lag_ms > SLOW_ARCHIVE_MS ? "warn" : "plain",
+        now.archive.lag_ms > SLOW_ARCHIVE_MS || !isWhole ? "warn" : "plain",
       ),
     figure(
       "Nodes",
@@ -231,7 +254,9 @@ const charts = ({ archive }) =>
     "div.charts",
     {},
     checkoutChart(),
-    timeChart("Time to save a checkout", (each) => each.requests.submit_ms),
+    timeChart("Time to save a checkout", (each) =>
+      each.checkouts.accepted_per_s > 0 ? each.requests.submit_ms : undefined,
+    ),
     timeChart("Time to finish a checkout", (each) => each.checkouts.finish_ms),
     requestChart(),
     backlogChart(),

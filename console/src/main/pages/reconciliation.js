@@ -3,6 +3,7 @@ import { get, search } from "../api.js";
 import { h } from "../dom.js";
 import { capital, count, duration, money, words } from "../format.js";
 import { figure, heading, notice, pager, quiet, section, table, tabs } from "../parts.js";
+import { history } from "../pulse.js";
 import { breakTable } from "./breaks.js";
 
 /** @type {Record<string, [value: string, note: string, tone: Tone]>} */
@@ -25,7 +26,7 @@ const overdraft = ({ cause, gateway, amount = 0, currency = "" }) =>
   cause === "overdrawn" &&
   notice(
     "bad",
-    `Gateway ${gateway} is overdrawn by ${money(amount, currency)}`,
+    `The gateway ${history.at(-1)?.gateways[Number(gateway) - 1]?.name ?? gateway} is overdrawn by ${money(amount, currency)}`,
     "It has paid out more than it took in. Fund it from the bank.",
   );
 

@@ -4,7 +4,7 @@ import { ask } from "../dialog.js";
 import { downloadCsv } from "../download.js";
 import { h } from "../dom.js";
 import { money, words } from "../format.js";
-import { button, code, empty, heading, here, section, table } from "../parts.js";
+import { button, code, empty, facts, heading, here, section, table } from "../parts.js";
 import { perform } from "../toasts.js";
 
 /** @typedef {Record<string, Amount>} Figures */
@@ -45,8 +45,13 @@ function figures(summary) {
     "",
     table([summary], columns(TOTALS)),
     table(used, [["Account", (row) => code(String(row["account"]))], ...columns(OF_ACCOUNT)]),
-    summary.gateways.length > 0 &&
-      table(summary.gateways, [["Gateway", (row) => String(row["gateway"] ?? "Not recorded")], ...columns(OF_GATEWAY)]),
+
+    summary.gateways.map((row) =>
+      facts({
+        Gateway: String(row["gateway"] ?? "Not recorded"),
+        ...Object.fromEntries(columns(OF_GATEWAY).map(([title, cell]) => [title, cell(row)])),
+      }),
+    ),
   );
 }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -52,6 +53,7 @@ record OverviewView(
         GatewayRoster roster = GatewayRoster.of(placement);
         Json.objects(json, "gateways", roster.all(), each -> {
             json.writeStringProperty("name", each.name()).writeStringProperty("state", Json.name(each.state()));
+            json.writeBooleanProperty("takes_plain_orders", each.place() < roster.founded());
             Readings own = roster.count() == 1 ? readings : readings.withLabel("gateway", each.name());
             new OverviewView(wallMs, placement, saved, answered, own, books)
                     .gateway(json, roster.count() > 1 && own.total(Metric.GATEWAY_UNHEALTHY) > 0);
@@ -72,6 +74,8 @@ record OverviewView(
     }
 
     private void archive(JsonBuffer json) {
+        ArchiveSetting setting = ArchiveSetting.of(placement);
+        json.writeBooleanProperty("wait", setting != null && setting.stage().waits());
         json.writeNumberProperty("lag_ms", readings.total(Metric.ARCHIVE_LAG));
         if (!readings.series(Metric.ARCHIVE_CUT_AGE).isEmpty()) {
             json.writeNumberProperty("cut_age_ms", readings.total(Metric.ARCHIVE_CUT_AGE));

@@ -222,6 +222,7 @@ schemas:
     properties:
       lag_ms: {$ref: Count}
       cut_age_ms: {$ref: Count}
+      wait: {type: boolean, description: Whether payments wait for it.}
   OverviewHistory:
     type: object
     required: [overviews, consoles]
@@ -270,6 +271,7 @@ schemas:
     properties:
       name: {$ref: Id}
       state: {$ref: GatewayState}
+      takes_plain_orders: {type: boolean}
       unknown_outcomes: {$ref: Count}
       health: {type: string, enum: [idle, healthy, degraded, down]}
       open_calls: {$ref: Count}
