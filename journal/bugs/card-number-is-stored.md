@@ -11,7 +11,7 @@ alarms, so a number must also be grouped as a card's is, and have a scheme's fir
 
 A stricter rule would have refused the repeat of an order that 0.3.0 had saved. See [upgrade-refuses-repeat-of-saved-order](upgrade-refuses-repeat-of-saved-order.md).
 
-**What is left.** A bare 16-digit id that begins as a card does can't be told from one, and one in ten is refused. `return_url` isn't checked. [barcode-is-taken-for-a-card](barcode-is-taken-for-a-card.md) later narrowed the rule, and applied it to ids.
+**What is left.** A bare 16-digit id that begins as a card does can't be told from one, and one in ten is refused. [More fields are checked since](capture-id-stores-card-number.md). [barcode-is-taken-for-a-card](barcode-is-taken-for-a-card.md) later narrowed the rule, and applied it to ids.
 Numbers that 0.3.0 stored stay in the history.
 
 **Cost.** A value such as `order-4000123412341234`, with a dash, may be refused where it passed before.

@@ -9,7 +9,7 @@
 **Fix.** The Java client sends one random `Tpay-Request-Id` with all attempts of a call. `DirectoryWrites` hashes it with the request into the change's id. A repeat is answered from what is stored.
 For callers that send none, [a node that has just woken refuses writes](refused-refund-goes-out-later.md).
 
-**What is left.** A copy that the network holds up can't be told from a new call if it has no id, or if its caller gave up and no other copy arrived. The caller then had an unknown outcome. A node of 0.3.0 ignores the header.
+**What is left.** A copy that the network holds up can't be told from a new call if it has no id, or if its caller gave up and no other copy arrived. The caller then had an unknown outcome. A node of 0.3.0 ignores the header. Requiring the id would break every plain HTTP call of an admin, so this is **open**, and `LateCopiesTest.aLateCopyWithoutARequestIdUndoesNothing` is expected to fail.
 
 **Cost.** One optional header.
 

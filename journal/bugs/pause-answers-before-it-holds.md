@@ -8,7 +8,10 @@
 
 **Fix.** Leaders go by the newest settings that they have heard. A pause is answered once every member has those, or after 1.2 s if the silent ones are too few to go on alone, and gets 504 otherwise.
 
-**What is left.** A few nodes that are cut off from the rest, and hold most of a shard's replicas, go on taking work from the clients that reach them. A pause has no lease, since requests must flow while the directory is down.
+**A cut-off shard** with most of its replicas used to go on taking work. Its leader now refuses new work once its lease
+on the settings has ended and most nodes are silent, and the pause waits 3.5 s if silent nodes could be such a shard.
+Answering 504 then was rejected, since operators pause during a shard's outage.
+`AdminOutagesTest.aPauseHoldsAtAShardThatIsCutOffWithMostOfItsReplicas` shows it.
 
 **Cost.** A pause takes a ping longer, and 1.2 s while a node is dead.
 

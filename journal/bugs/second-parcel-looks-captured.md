@@ -11,4 +11,9 @@ books the capture under it, and the resent call matches. Letting an unnamed capt
 
 **Cost.** The id is optional, because programs for 0.4 send none. For those, two equal calls are still one. A named capture gets 503 until every node runs 0.5.
 
+**Open** for captures without an id. Two equal calls are the same bytes as a call and its repeat, so the node must
+refuse the first or mistake one for the other. We built the refusal, only for half the leg or less. It refused the
+example in the command's help, the console, the load generator and two simulated marketplaces, so it would break working
+programs, and was taken out. `TextRulesTest.twoEqualParcelsWithoutNamesAreNotBothConfirmed` is expected to fail.
+
 **Test.** `PerLegTest.aSecondCallChangesNothing`, `RestoredHoldsTest`, and the `legs` suite. Planted: `second-parcel-is-a-repeat`.
