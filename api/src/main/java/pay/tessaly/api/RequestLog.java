@@ -63,7 +63,7 @@ final class RequestLog {
         return IntStream.range(0, route.segments.length)
                 .filter(segment -> route.segments[segment].startsWith("{"))
                 .mapToObj(exchange.target()::rawSegment)
-                .filter(Ids::isValid)
+                .filter(name -> Ids.isValid(name) && !CardNumbers.occursIn(name))
                 .collect(Collectors.joining(" "));
     }
 

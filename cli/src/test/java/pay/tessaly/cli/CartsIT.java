@@ -113,7 +113,7 @@ class CartsIT {
 
     @Test
     void financesActsAndChangesOfSettingsAreListed() throws Exception {
-        Connection eve = admin.actingFor("eve");
+        Connection eve = admin.actingFor("Ève M+");
         for (String call : List.of(
                 "PUT /v1/sellers/e/adjustments/a {'debit':'platform:fees','credit':'seller:e:payable','currency':'CHF','amount':1,'reason':'x'}",
                 "PUT /v1/sellers/e/payout-holds/h {'reason':'papers'}",
@@ -126,8 +126,9 @@ class CartsIT {
         }
 
         SmallCluster.await(
-                "the settings' changes are filed", () -> typesBy("eve").size() >= 6);
-        assertThat(typesBy("eve"))
+                "the settings' changes are filed",
+                () -> typesBy("%C3%88ve%20M%2B").size() >= 6);
+        assertThat(typesBy("%C3%88ve%20M%2B"))
                 .containsExactlyInAnyOrder(
                         "adjustment.posted",
                         "hold.placed",

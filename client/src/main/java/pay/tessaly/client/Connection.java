@@ -3,6 +3,7 @@ package pay.tessaly.client;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -12,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -81,13 +83,17 @@ public final class Connection implements AutoCloseable {
     /**
      * The same connections, with this {@code Tpay-Actor} on each call. Closing either closes both.
      *
-     * @param person empty for none. The JDK's client would turn whatever isn't ASCII into question marks
+     * @param person empty for none
      */
     public Connection actingFor(String person) {
-        if (!person.matches("[ -~]*")) {
-            throw new IllegalArgumentException("the actor must be printable ASCII");
+        if (person.chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException("the actor must have no control character");
         }
-        return new Connection(this, person, chosenEra);
+        // The JDK's client would turn whatever isn't ASCII into question marks.
+        String header = person.matches("[ -~]*")
+                ? person
+                : "UTF-8''" + URLEncoder.encode(person, StandardCharsets.UTF_8).replace("+", "%20");
+        return new Connection(this, header, chosenEra);
     }
 
     /** The same connections, with this {@code Tpay-Era} on each call. See {@link Tessaly#inEra}. */

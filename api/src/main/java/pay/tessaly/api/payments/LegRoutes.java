@@ -49,10 +49,7 @@ public final class LegRoutes {
                         () -> new CardCheck(exchange).newlyChecked("id", terms.id()),
                         saved -> hasCapture(Checkout.read(id, saved), terms.id()),
                         () -> call.write(capture));
-        CheckoutLimit.check(
-                exchange,
-                checkout -> terms.amount() == LegTerms.UNSET ? CheckoutLimit.legOf(checkout, seller) : terms.amount(),
-                save);
+        CheckoutLimit.check(exchange, checkout -> CheckoutLimit.legOf(checkout, seller), save);
     }
 
     private static boolean hasCapture(Checkout checkout, String id) {

@@ -5,7 +5,7 @@ calls:
     description: Give one of the two. The results have no `payment_method`.
     parameters:
       - {name: shopper, in: query, schema: {$ref: Id}}
-      - {name: gateway_operation, in: query, schema: {type: string}, description: "Of an authorization, capture, void, refund or chargeback. A spare hold, such as one left behind by a failover, isn't found, nor is its void."}
+      - {name: gateway_operation, in: query, schema: {type: string}, description: "Of an authorization, capture, void, refund or chargeback."}
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
     query: [after]
     answers: {200: FoundCheckouts}

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Evicted;
@@ -15,6 +16,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.checkout.SpareOperation;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
@@ -29,6 +31,9 @@ final class Search {
 
     private static final int MAX_RECORDS = 512;
     private static final int MAX_RECALLED = 4 * MAX_RECORDS;
+
+    /** So many of the largest orders fit into one answer. */
+    private static final int MAX_HITS = 200;
 
     /** Their pages must all be in the cache at once. */
     private static final int MAX_EVICTED_RECORDS = 100;
@@ -54,7 +59,7 @@ final class Search {
     private final List<Evicted> unfetched = new ArrayList<>();
 
     /** A saga's place is that of its last record before this position, so that it stays put from page to page. */
-    private final long asOf;
+    private long asOf;
 
     /** The keys of the records that this answer has passed, and once needed, of those that earlier pages did. */
     private final Set<String> passed = new HashSet<>();
@@ -77,7 +82,12 @@ final class Search {
         this.query = query;
         term = query.term();
         next = query.before();
-        asOf = next >= IN_MEMORY ? history.end() : Math.max(next, query.asOf());
+        if (next < IN_MEMORY) {
+            asOf = Math.max(next, query.asOf());
+        } else {
+            boolean isLaterPage = next != SearchQuery.FROM_THE_TOP && query.asOf() > 0;
+            asOf = isLaterPage && term.field() != Term.Field.OPERATION ? query.asOf() : history.end();
+        }
     }
 
     long asOf() {
@@ -93,6 +103,7 @@ final class Search {
         if (!unfetched.isEmpty()) {
             throw unfetched.getFirst();
         }
+
         return new Hits(hits, isOver ? Hits.END : next, !skipsOpen && indexer.behindBytes() == 0);
     }
 
@@ -107,9 +118,10 @@ final class Search {
         } else {
             shard.forEachOpenSaga(saga -> offerOpen(saga, open));
         }
+        offerRecordedSince(open);
         open.sort(Comparator.comparingLong(Hits.Hit::place).reversed());
         for (Hits.Hit hit : open) {
-            if (hits.size() >= query.limit()) {
+            if (hits.size() >= Math.min(query.limit(), MAX_HITS)) {
                 return false;
             }
             add(hit.place(), hit.saga());
@@ -121,11 +133,32 @@ final class Search {
     private void offerOpen(Saga saga, List<Hits.Hit> open) {
         // One that has a record has its place there, but that record may lack its newest operations.
         if (term.isIn(saga) && (term.field() == Term.Field.OPERATION || history.find(saga.key()) == null)) {
-            long tie = HashRange.hash(saga.key()) >>> (Long.SIZE - TIE_BITS);
-            long place = IN_MEMORY | (new Hits.Hit(0, saga).createdAtMs() << TIE_BITS) | tie;
-            if (place < next) {
-                open.add(new Hits.Hit(place, saga));
+            offerUnrecorded(saga, open);
+        }
+    }
+
+    /** Those that had no record at the first page keep their places in memory. If there are too many, they move, and may be shown again. */
+    private void offerRecordedSince(List<Hits.Hit> open) {
+        Set<String> newer = new TreeSet<>();
+        if (asOf >= history.end() || !collectKeys(asOf, history.end(), newer)) {
+            asOf = history.end();
+        } else if (!newer.isEmpty()) {
+            Set<String> older = new HashSet<>();
+            var _ = collectKeys(0, asOf, older);
+            for (String key : newer) {
+                Saga saga = older.contains(key) || !shard.ownership().owns(Stored.idIn(key)) ? null : shard.find(key);
+                if (saga != null && term.isIn(saga)) {
+                    offerUnrecorded(saga, open);
+                }
             }
+        }
+    }
+
+    private void offerUnrecorded(Saga saga, List<Hits.Hit> open) {
+        long tie = HashRange.hash(saga.key()) >>> (Long.SIZE - TIE_BITS);
+        long place = IN_MEMORY | (new Hits.Hit(0, saga).createdAtMs() << TIE_BITS) | tie;
+        if (place < next) {
+            open.add(new Hits.Hit(place, saga));
         }
     }
 
@@ -154,10 +187,10 @@ final class Search {
     }
 
     private boolean visitRecord(long position) {
-        if (position >= next) {
+        if (position >= next || position >= asOf) {
             return true;
         }
-        if (hits.size() + unfetched.size() >= query.limit()
+        if (hits.size() + unfetched.size() >= Math.min(query.limit(), MAX_HITS)
                 || ++records > MAX_RECORDS
                 || evictedRecords >= MAX_EVICTED_RECORDS) {
             return false;
@@ -180,35 +213,42 @@ final class Search {
     private boolean isLatest(ShardHistory.Item item) {
         long latest = requireNonNull(history.find(item.key())).position();
         if (latest >= asOf && !knowsEarlierPages) {
-            recallEarlierPages();
+            knowsEarlierPages = true;
+            // Past its bounds, a saga that has changed since it was shown may be shown again.
+            var _ = collectKeys(query.before(), asOf, passed);
         }
         return passed.add(item.key()) && (latest == item.position() || latest >= asOf);
     }
 
-    /** Past its bounds, a saga that has changed since it was shown may be shown again. */
-    private void recallEarlierPages() {
-        knowsEarlierPages = true;
+    /** Adds the keys of the sagas' records that may have the term, newest first. Returns false if there were too many. */
+    private boolean collectKeys(long from, long before, Set<String> keys) {
         int[] left = {MAX_RECALLED};
-        LongPredicate recall = position -> {
-            boolean goesOn = position >= query.before() && left[0]-- > 0;
-            if (goesOn) {
-                passed.add(history.read(position).key());
+        LongPredicate collect = position -> {
+            boolean goesOn = position >= from && --left[0] > 0;
+            ShardHistory.Item item = goesOn ? history.read(position) : null;
+            if (item != null && item.kind() != Stored.LATE_FACT && item.kind() != Stored.SPARE_OPERATION) {
+                keys.add(item.key());
             }
             return goesOn;
         };
         for (Postings stretch : indexer.unstored()) {
-            if (!stretch.visit(term.hash(), asOf, recall)) {
-                return;
+            if (!stretch.visit(term.hash(), before, collect) || stretch.start <= from) {
+                return left[0] > 0;
             }
         }
-        var _ = stored.runs().reversed().stream()
-                .filter(run -> run.start() < asOf)
-                .limit(MAX_RUNS)
-                .allMatch(run -> run.visit(history, term.hash(), asOf, recall) && run.start() > query.before());
+        int runsLeft = MAX_RUNS;
+        for (Run run : stored.runs().reversed()) {
+            if (run.start() < before
+                    && (runsLeft-- == 0 || !run.visit(history, term.hash(), before, collect) || run.start() <= from)) {
+                break;
+            }
+        }
+        return left[0] > 0 && runsLeft >= 0;
     }
 
     private void add(long place, Encodable subject) {
         String key = switch (subject) {
+            case SpareOperation spare -> spare.checkout();
             case LateFact fact -> fact.booked().checkout();
             case Refund refund when term.field() == Term.Field.OPERATION -> Saga.ownerOf(refund.key());
             default -> ((Saga) subject).key();

@@ -13,6 +13,7 @@ import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.checkout.SpareOperation;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Step;
@@ -39,12 +40,13 @@ public record Term(Field field, String text) implements Encodable {
         return HashRange.hash(text) * (2L * field.ordinal() + 1);
     }
 
-    /** The checkout, refund or late fact in a record, or null. It uses the record's value up. */
+    /** The checkout, refund, spare operation or late fact in a record, or null. It uses the record's value up. */
     static @Nullable Encodable subjectOf(ShardHistory.Item item) {
         return switch (item.kind()) {
             case Stored.CHECKOUT, Stored.PARKED, Stored.NEW_HOLD, Stored.RESTATED ->
                 Checkout.read(item.key(), item.value());
             case Stored.REFUND -> Refund.read(item.key(), item.value());
+            case Stored.SPARE_OPERATION -> SpareOperation.read(item.value());
             case Stored.LATE_FACT -> LateFact.read(item.value());
             default -> null;
         };
@@ -70,6 +72,7 @@ public record Term(Field field, String text) implements Encodable {
                 action.accept(Field.REFUNDS_OF, Text.of(Saga.ownerOf(refund.key())));
                 offer(refund.step(), action);
             }
+            case SpareOperation spare -> action.accept(Field.OPERATION, Text.of(spare.operation()));
             case LateFact fact
             when !fact.booked().checkout().isEmpty() ->
                 action.accept(Field.OPERATION, fact.booked().operation());

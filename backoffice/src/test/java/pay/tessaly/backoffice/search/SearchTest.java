@@ -31,6 +31,8 @@ class SearchTest {
                 .mapToObj(number -> "c" + number)
                 .toList();
         assertThat(shard.find(shopper("guest"), 700)).isEqualTo(expected.reversed());
+        assertThat(shard.ask(shopper("guest"), SearchQuery.FROM_THE_TOP, 1000).hits())
+                .hasSize(200);
         assertThat(shard.find(shopper("u0"), 1)).containsExactly("c0");
     }
 

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
@@ -107,6 +108,18 @@ public final class SettingsReach {
             this.then = then;
         }
 
+        /** Silent nodes that have most of a shard's replicas may be cut off, and take work until their leases end. */
+        private long patienceMs(Set<String> silent) {
+            boolean maySelfGovern = awaitsAll
+                    && placement.shards().stream()
+                            .anyMatch(shard -> 2
+                                            * shard.assignments().stream()
+                                                    .filter(each -> silent.contains(each.node()))
+                                                    .count()
+                                    > shard.replicas());
+            return maySelfGovern ? SettingsLease.EXPIRED_EVERYWHERE_MS : MAX_PINGS * PING_MS;
+        }
+
         void look(int looks) {
             List<Member> silent = placement.members().stream()
                     .filter(member -> !reached.contains(member.address()))
@@ -115,7 +128,7 @@ public final class SettingsReach {
             Set<String> laggards = adrift(placement);
             laggards.retainAll(names);
             laggards.addAll(GossipPeers.selfSufficient(placement, names));
-            if ((awaitsAll ? names : laggards).isEmpty() || looks == MAX_PINGS * LOOKS_PER_PING) {
+            if ((awaitsAll ? names : laggards).isEmpty() || looks * PING_MS / LOOKS_PER_PING >= patienceMs(names)) {
                 inquiries.remove(this);
                 then.accept(List.copyOf(laggards));
                 return;

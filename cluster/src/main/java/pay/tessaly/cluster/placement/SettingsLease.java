@@ -67,6 +67,11 @@ public final class SettingsLease {
         return nowMs - forMs >= isolatedSinceMs;
     }
 
+    /** Whether the rest of the cluster may have decided anything without this node, and have stopped waiting for it. */
+    public boolean isLeftBehind(long nowMs) {
+        return !isValid(nowMs) && isIsolated(0, nowMs);
+    }
+
     /** Whether renewals arrive at all, however slowly. */
     public boolean isInTouch(long nowMs) {
         return nowMs < inTouchUntilMs;

@@ -2,11 +2,16 @@ package pay.tessaly.engine.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.LaterSearches;
+import pay.tessaly.money.checkout.SpareOperation;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
@@ -14,7 +19,7 @@ import pay.tessaly.money.saga.OperationRef.Kind;
 
 /**
  * Releases one hold that its checkout doesn't use: it voids the hold, and then refunds any {@link EarlyCaptures early
- * capture} of it. Neither a void nor the refund of a whole capture can move money twice, so nothing need be saved.
+ * capture} of it. Neither a void nor the refund of a whole capture can move money twice, so only their ids are saved, for the search.
  */
 final class SpareHold {
     private static final String REASON = "spare_hold";
@@ -30,6 +35,7 @@ final class SpareHold {
     private final CallDispatcher dispatcher;
     private final GatewayScheduler scheduler;
     private final String hold;
+    private final Set<String> kept = new HashSet<>();
     private long voidedMs = Long.MAX_VALUE;
     private long pausedUntilMs = Long.MIN_VALUE;
     private @Nullable AbsenceProof absence;
@@ -130,7 +136,11 @@ final class SpareHold {
             onSuccess.run();
             proceed(checkout);
         };
+        keep(checkout, subject);
         sendOnceArchived(call, answer -> {
+            if (answer instanceof GatewayResult.Decided decided) {
+                keep(checkout, decided.operation());
+            }
             if (answer.isSuccess()) {
                 done.run();
             } else if (answer instanceof GatewayResult.Decided || answer == GatewayResult.Nothing.KEY_SPOILED) {
@@ -146,6 +156,12 @@ final class SpareHold {
                 });
             }
         });
+    }
+
+    private void keep(Checkout checkout, String operation) {
+        if (dispatcher.level().atLeast(FeatureLevel.V0_6) && kept.add(operation)) {
+            dispatcher.leader().propose(LaterSearches.found(new SpareOperation(checkout.key(), operation)));
+        }
     }
 
     /** A restored cluster must agree that the hold is spare, and that the capture isn't the checkout's own. */

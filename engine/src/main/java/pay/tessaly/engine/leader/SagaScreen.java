@@ -68,6 +68,10 @@ abstract class SagaScreen<C extends Command> {
         if (kind.awaitsOperator(view.newest())) {
             return Answer.unavailable("the cluster was restored, and new payouts wait for `tpay open-payouts`");
         }
+        if (view.settings().isLeftBehind(context.reactor().loop().recentMs())) {
+            return Answer.unavailable(
+                    "this shard is cut off from most of the cluster, which may have paused new " + Json.name(kind));
+        }
         return kind.isPaused(view.newest()) ? Answer.unavailable("new " + Json.name(kind) + " are paused") : null;
     }
 

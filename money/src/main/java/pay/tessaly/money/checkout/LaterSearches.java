@@ -51,6 +51,7 @@ public final class LaterSearches implements Part, Splitting {
     private static final long ENDED = 0;
     private static final int WAKE = 0;
     private static final int SEARCHED = 1;
+    private static final int FOUND = 2;
 
     /**
      * @param sinceMs when its checkout's watch began, as far as the pauses go
@@ -95,6 +96,11 @@ public final class LaterSearches implements Part, Splitting {
                 out -> out.number(SEARCHED).text(checkout).flag(conclusive).list(kept, (hold, to) -> to.text(hold)));
     }
 
+    /** The command that stores it, once. */
+    public static Encodable found(SpareOperation spare) {
+        return PartTag.LATER_SEARCHES.address(out -> spare.write(out.number(FOUND)));
+    }
+
     /** By checkout. */
     public Map<String, Search> due() {
         return Collections.unmodifiableMap(due);
@@ -115,9 +121,16 @@ public final class LaterSearches implements Part, Splitting {
         switch (kind) {
             case WAKE -> index.takeDue(nowMs, Math.min(WOKEN_AT_ONCE, MAX_DUE - due.size()), this::wakeAt);
             case SEARCHED -> setNext(command.text(), command.flag(), command.list(Decoder::text), nowMs);
+            case FOUND -> keep(SpareOperation.read(command));
             default -> throw MalformedException.unknown("command about later searches", kind);
         }
         return Verdict.OK;
+    }
+
+    private void keep(SpareOperation spare) {
+        if (ownership.owns(spare.checkout()) && history.find(spare.key()) == null) {
+            history.append(Stored.SPARE_OPERATION, spare.key(), spare);
+        }
     }
 
     private void wakeAt(long position) {
@@ -180,7 +193,9 @@ public final class LaterSearches implements Part, Splitting {
     public boolean inherit(int kind, String key, Decoder value) {
         if (kind == Stored.LATER_SEARCH) {
             save(key, Search.read(value));
+        } else if (kind == Stored.SPARE_OPERATION) {
+            history.append(kind, key, SpareOperation.read(value));
         }
-        return kind == Stored.LATER_SEARCH;
+        return kind == Stored.LATER_SEARCH || kind == Stored.SPARE_OPERATION;
     }
 }

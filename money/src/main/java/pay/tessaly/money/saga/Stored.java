@@ -47,6 +47,7 @@ public final class Stored {
     public static final int STANDING = 67;
     public static final int CHALLENGE_STEP = 70;
     public static final int LATER_SEARCH = 71;
+    public static final int SPARE_OPERATION = 72;
 
     public static final int HANDOVER = 90;
     public static final int COPIED_POSITIONS = 91;

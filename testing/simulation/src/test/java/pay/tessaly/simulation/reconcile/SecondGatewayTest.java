@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -54,7 +53,6 @@ class SecondGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(value = "search-misses-a-spare-hold", withExceptions = AssertionError.class)
     void aSearchFindsTheHoldThatAFailoverLeftBehind() {
         world.gateway()
                 .rewriteAnswers((request, answer) -> request.target().startsWith("/v1/settlements")
@@ -70,11 +68,12 @@ class SecondGatewayTest {
         List<OperationRecord> left = world.gateway().operations();
         Violation.unless(left.getLast().type() == OperationType.VOID, "no hold was left behind and voided: %s", left);
 
-        assertThat(world.client()
-                        .get("/v1/search/checkouts?gateway_operation="
-                                + left.getFirst().id())
-                        .path("checkouts"))
-                .hasSize(1);
+        for (OperationRecord operation : left) {
+            assertThat(world.client()
+                            .get("/v1/search/checkouts?gateway_operation=" + operation.id())
+                            .path("checkouts"))
+                    .hasSize(1);
+        }
     }
 
     private void assertAllIsThere() {

@@ -14,6 +14,7 @@ import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.shard.ShardKinds;
 
 /** Five nodes with three replicas, so that two of them can take the directory or the first ledger shard along. */
 class AdminOutagesTest {
@@ -62,6 +63,29 @@ class AdminOutagesTest {
                         .body()
                         .findValuesAsString("type"))
                 .isEqualTo(done);
+    }
+
+    @Test
+    void aPauseHoldsAtAShardThatIsCutOffWithMostOfItsReplicas() {
+        Machine[] apart = mostOf(placement.owner(ShardKinds.CHECKOUT, "c"), directory);
+        var _ = api.cutOff(apart);
+        api.time.passUntil(
+                () -> api.world.machines().stream()
+                        .anyMatch(each -> each.leads(Shard.DIRECTORY_ID)
+                                && !List.of(apart).contains(each)),
+                5000);
+        assertThat(api.world
+                        .client()
+                        .await(() -> noneOf(apart), "POST", "/v1/intake/checkouts/pause", "")
+                        .status())
+                .isEqualTo(200);
+
+        for (int tries = 0; tries < 10; tries++) {
+            assertThat(api.call(apart[0], ApiWorld.order("c", 9, "'payment_method':'t'"))
+                            .status())
+                    .isEqualTo(503);
+            api.time.passMs(500);
+        }
     }
 
     private int statusOnTheLargerSide(String scope, String call) {

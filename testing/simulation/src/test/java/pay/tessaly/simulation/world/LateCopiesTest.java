@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -70,6 +71,18 @@ class LateCopiesTest {
         assertThat(answer(answers).status()).isEqualTo(503);
         time.passMs(3000);
         assertThat(answer(send("n1", call, "")).status()).isLessThan(500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "late-copy-undoes-later-command", withExceptions = AssertionError.class)
+    void aLateCopyWithoutARequestIdUndoesNothing() {
+        answer(send("n0", "POST /v1/intake/payouts/resume", ""));
+        answer(send("n0", "POST /v1/intake/payouts/pause", ""));
+
+        assertThat(json(answer(send("n1", "POST /v1/intake/payouts/resume", "")))
+                        .path("payouts")
+                        .asString())
+                .isEqualTo("paused");
     }
 
     @Test

@@ -34,24 +34,37 @@ class PagedSearchTest {
         }
         changeAll(ids, between);
 
-        List<String> shown = new ArrayList<>(idsOn(page));
-        while (page.body().path("more").asBoolean()) {
-            page = api.takes(search + "&after=" + page.text("next"));
-            shown.addAll(idsOn(page));
+        assertThat(idsFrom(page, search, "checkouts")).containsExactlyInAnyOrderElementsOf(ids);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"checkouts, /v1/search/checkouts?shopper=u&limit=2, 8", "refunds, /v1/checkouts/sold/refunds?limit=2, 7"
+    })
+    void soAreThoseThatWereOpenAtTheFirstPage(String list, String path, int count) {
+        api.takes(ApiWorld.order("sold", 900, "'payment_method':'t'"));
+        api.world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 1500, \"p99\": 1500}}"));
+        for (int each = 0; each < 7; each++) {
+            api.takes(ApiWorld.order("c" + each, 9, "'payment_method':'t'").replace("?wait=2", ""));
+            api.takes("PUT /v1/checkouts/sold/refunds/r" + each + " {'seller':'s','amount':1}");
         }
-        assertThat(shown).containsExactlyInAnyOrderElementsOf(ids);
+        Reply page = api.takes("GET " + path);
+        assertThat(page.body().path(list).path(1).path("status").asString()).isEqualTo("pending");
+        api.time.passMs(15_000);
+
+        assertThat(idsFrom(page, "GET " + path, list)).hasSize(count).doesNotHaveDuplicates();
+    }
+
+    private List<String> idsFrom(Reply page, String call, String list) {
+        List<String> ids = new ArrayList<>();
+        page.body().path(list).forEach(each -> ids.add(each.path("id").asString()));
+        if (page.body().path("more").asBoolean()) {
+            ids.addAll(idsFrom(api.takes(call + "&after=" + page.text("next")), call, list));
+        }
+        return ids;
     }
 
     private void changeAll(List<String> ids, String call) {
         ids.forEach(id -> api.takes(call.formatted("/v1/checkouts/" + id)));
         api.time.passMs(1000);
-    }
-
-    private static List<String> idsOn(Reply page) {
-        return page.body()
-                .path("checkouts")
-                .valueStream()
-                .map(each -> each.path("id").asString())
-                .toList();
     }
 }

@@ -76,7 +76,7 @@ class RouteRulesTest {
     @ParameterizedTest
     @CsvSource(
             quoteCharacter = '"',
-            value = {"capture", "cancel", "legs/s/capture {'id':'p'}", "legs/s/cancel"})
+            value = {"capture", "cancel", "legs/s/capture {'id':'p','amount':1}", "legs/s/cancel"})
     void aLimitedKeyEndsNoLargerHold(String call) {
         String key = limitedKey();
         api.takes(order("large", 1001, MANUAL));
@@ -110,12 +110,12 @@ class RouteRulesTest {
     }
 
     @Test
-    void itsLimitCountsOnlyWhatIsCaptured() {
+    void itsFullRefundCountsOnlyWhatIsCaptured() {
         String key = limitedKey();
         api.takes(order("c", 5000, MANUAL).replace("}]", "},{'seller':'t','amount':5000}]"));
         api.takes("POST /v1/checkouts/c/legs/t/cancel");
 
-        assertThat(api.call(key, "POST /v1/checkouts/c/legs/s/capture?wait=5 {'id':'p','amount':500}")
+        assertThat(api.call("POST /v1/checkouts/c/legs/s/capture?wait=5 {'id':'p','amount':500}")
                         .status())
                 .isEqualTo(200);
         assertThat(api.call(key, "PUT /v1/checkouts/c/full-refunds/r?wait=5 {}").number("amount"))

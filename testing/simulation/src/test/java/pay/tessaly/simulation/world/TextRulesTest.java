@@ -2,9 +2,13 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The API takes each valid text, and names the true cause when it refuses one. */
 class TextRulesTest {
@@ -73,6 +77,30 @@ class TextRulesTest {
         """)
     void nothingThatIsStoredMayBeACardNumber(String method, String target, String json) {
         refuses(method, target.replace("CARD", CARD), json.replace("CARD", CARD), "card number");
+    }
+
+    @Test
+    @ExpectedToFail(value = "second-parcel-looks-captured", withExceptions = AssertionError.class)
+    void twoEqualParcelsWithoutNamesAreNotBothConfirmed() {
+        takes("PUT", "/v1/checkouts/c?wait=9&until=authorized", order("u", ",'capture':'manual'"));
+        String capture = "/v1/checkouts/c/legs/s/capture?wait=9";
+
+        assertThat(send("POST", capture, "{'amount':450}").isSuccess()
+                        && send("POST", capture, "{'amount':450}").isSuccess())
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "card-number-in-a-refused-call-reaches-the-log", withExceptions = AssertionError.class)
+    void aCardNumberThatNamesNothingIsNotReplicated() {
+        List<String> packets = new ArrayList<>();
+        world.wires().censorWith((_, _, packet) -> {
+            packets.add(new String(packet, StandardCharsets.ISO_8859_1));
+            return packet;
+        });
+        send("DELETE", "/v1/webhooks/" + CARD, "");
+
+        assertThat(packets).noneMatch(packet -> packet.contains(CARD));
     }
 
     @Test

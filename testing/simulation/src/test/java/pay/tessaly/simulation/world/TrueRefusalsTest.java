@@ -65,6 +65,22 @@ class TrueRefusalsTest {
     }
 
     @Test
+    void aChangeThatLooksDoneByOldSettingsIsAudited() {
+        String set = "PUT /v1/cluster/checkout-shards {'count':2}";
+
+        api.world.wires().setDistance((_, to) -> to.equals(other) ? 50 : 0);
+        long version = healthy.node().view().newest().version();
+        var _ = api.send(Client.ADMIN_KEY, healthy, "DELETE /v1/cluster/checkout-shards");
+        api.time.passMs(25);
+        assertThat(healthy.node().view().newest().version()).isGreaterThan(version);
+        List<Reply> answer = api.send(Client.ADMIN_KEY, other, set);
+
+        assertThat(api.await(answer).status()).isEqualTo(200);
+        api.time.passMs(5000);
+        assertThat(api.takes("GET /v1/audit").body().path("events")).hasSize(2);
+    }
+
+    @Test
     void aRetirementThatIsCutOffAfterItsCommitIsUnknown() {
         List<Reply> answer = api.send(Client.ADMIN_KEY, other, RETIRE);
         api.world.wires().setDistance((_, _) -> 20);
