@@ -130,21 +130,11 @@ public final class Clawbacks {
                 ? null
                 : (Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)));
         long disputedBefore = balance.chargedBack;
-        boolean tellsDisputesApart = context.level().atLeast(FeatureLevel.V0_6);
+
         switch (fact.kind) {
-            case CHARGEBACK -> {
-                if (tellsDisputesApart) {
-                    balance.reallocations = balance.reallocations.afterChargeback(fact.amount);
-                }
-                balance.chargedBack += fact.amount;
-            }
+            case CHARGEBACK -> balance.dispute(fact.amount, context.level());
             case CHARGEBACK_REVERSAL -> {
-                Reallocations before = balance.reallocations;
-                balance.reallocations = tellsDisputesApart
-                        ? before.afterWin(fact.amount, balance.disputed())
-                        : before.afterWinOfOldest(fact.amount);
-                balance.chargedBack -= fact.amount;
-                long undone = Math.min(fact.amount, before.unwon() - balance.reallocations.unwon());
+                long undone = balance.win(fact.amount, context.level());
                 balance.remember(past -> past.afterWin(fact.amount).afterUndoingAllocations(undone), context);
             }
             case CAPTURE_FAILURE -> balance.captureFailed = true;
@@ -218,14 +208,14 @@ public final class Clawbacks {
         int leg = checkout.order().legOf(asked.seller());
         LegBalance balance = refundable.find(asked.checkout(), asked.seller());
         Split moved = asked.moved();
-        long won = wasLost ? Math.min(asked.chargeback(), balance.past(context).wonUnallocated()) : 0;
-        var standing = new Reallocations.Standing(
-                moved, asked.chargeback(), balance.captureFailed ? 0 : asked.chargeback() - won);
+        long mostWon = asked.chargeback() - balance.openDisputes.unwonOf(asked.chargeback(), 0);
+        long won = wasLost ? Math.min(mostWon, balance.past(context).wonUnallocated()) : 0;
+        long whole = wasLost ? asked.chargeback() : balance.unwonOf(asked.chargeback(), context.level());
+        var standing = new Reallocations.Standing(moved, whole, balance.captureFailed ? 0 : whole - won);
         long borne = wasLost
-                ? asked.chargeback()
+                ? whole
                 : Math.min(
-                        asked.chargeback(),
-                        balance.bySeller - balance.reallocations.posted().amount());
+                        whole, balance.bySeller - balance.reallocations.posted().amount());
         Verdict verdict = moved.amount() < 1 || moved.amount() > borne
                 ? Verdict.EXCEEDS_CHARGEBACK
                 : balance.admits(
@@ -236,6 +226,7 @@ public final class Clawbacks {
             return verdict;
         }
         balance.reallocations = balance.reallocations.plus(standing);
+        balance.openDisputes = balance.openDisputes.without(asked.chargeback());
         balance.remember(past -> past.afterUndoingAllocations(won), context);
         balance.mayBeUneven = true;
         new Review(checkout, leg, balance, context).run(false);

@@ -23,6 +23,7 @@ public final class LegBalance implements Encodable {
     private static final int PAST = 5;
     private static final int FEE_BESIDE_REFUNDS = 6;
     private static final int TAX_BESIDE_REFUNDS = 7;
+    private static final int OPEN_DISPUTES = 8;
 
     /** What the check of an upgrade from release 0.2 reads of a record. */
     public record Totals(
@@ -99,6 +100,7 @@ public final class LegBalance implements Encodable {
     int allocatedRefunds;
 
     Reallocations reallocations = Reallocations.NONE;
+    OpenDisputes openDisputes = OpenDisputes.NONE;
 
     private LegPast past = LegPast.NONE;
 
@@ -244,6 +246,39 @@ public final class LegBalance implements Encodable {
         return Math.max(0, chargedBack);
     }
 
+    private long unallocated() {
+        return Math.max(0, disputed() - reallocations.unwon());
+    }
+
+    void dispute(long amount, FeatureLevel level) {
+        chargedBack += amount;
+        if (level.atLeast(FeatureLevel.V0_6)) {
+            openDisputes = openDisputes.plus(amount, unallocated());
+        }
+    }
+
+    /** Returns how much of it was of allocated disputes. */
+    long win(long amount, FeatureLevel level) {
+        long allocatedBefore = reallocations.unwon();
+        long unallocatedBefore = unallocated();
+        reallocations = level.atLeast(FeatureLevel.V0_6)
+                ? reallocations.afterWin(amount, disputed())
+                : reallocations.afterWinOfOldest(amount);
+        chargedBack -= amount;
+        openDisputes = openDisputes.afterWin(unallocatedBefore, unallocated());
+        return Math.min(amount, allocatedBefore - reallocations.unwon());
+    }
+
+    /** Whether a win could be part of an allocated dispute, or the whole of one that isn't booked yet. */
+    boolean mayMistake(long win) {
+        return !reallocations.standing().isEmpty() && !reallocations.hasOneOf(win) && !openDisputes.hasOneOf(win);
+    }
+
+    /** For a chargeback that isn't allocated. */
+    long unwonOf(long chargeback, FeatureLevel level) {
+        return level.atLeast(FeatureLevel.V0_6) ? openDisputes.unwonOf(chargeback, unallocated()) : chargeback;
+    }
+
     long takenBack(Order.Leg leg) {
         return disputed() + (captureFailed ? leg.card() : 0) - reversalReturned;
     }
@@ -255,6 +290,7 @@ public final class LegBalance implements Encodable {
                 || !fundingUnsold.isEmpty()
                 || allocatedRefunds > 0
                 || !reallocations.isEmpty()
+                || !openDisputes.all().isEmpty()
                 || past.restores() > 0;
         if (!capture.isEmpty() || mayBeUneven || hasFields) {
             out.text(capture)
@@ -275,6 +311,7 @@ public final class LegBalance implements Encodable {
                     .nested(PAST, past.restores() > 0 ? past : null)
                     .number(FEE_BESIDE_REFUNDS, feeBesideRefunds)
                     .number(TAX_BESIDE_REFUNDS, taxBesideRefunds)
+                    .nested(OPEN_DISPUTES, openDisputes.all().isEmpty() ? null : openDisputes)
                     .end();
         }
     }
@@ -301,7 +338,9 @@ public final class LegBalance implements Encodable {
             balance.mayBeUneven = in.flag();
             balance.evenedFee = in.number();
             balance.evenedTax = in.number();
-            TaggedFields fields = TaggedFields.readIfAny(in, TAX_BESIDE_REFUNDS);
+            TaggedFields fields = TaggedFields.readIfAny(in, OPEN_DISPUTES);
+            balance.openDisputes =
+                    requireNonNullElse(fields.nested(OPEN_DISPUTES, OpenDisputes::read), OpenDisputes.NONE);
             balance.feeBesideRefunds = fields.number(FEE_BESIDE_REFUNDS);
             balance.taxBesideRefunds = fields.number(TAX_BESIDE_REFUNDS);
             balance.past = requireNonNullElse(fields.nested(PAST, LegPast::read), LegPast.NONE);

@@ -55,10 +55,8 @@ record Reallocations(List<Standing> standing, Split posted) implements Encodable
         return amount > disputed ? this : afterWinOfOldest(Math.max(0, unwon() - (disputed - amount)));
     }
 
-    /** A win that was taken for part of an allocated dispute was this chargeback's, if it had just its amount. */
-    Reallocations afterChargeback(long amount) {
-        int overtaken = first(each -> each.chargeback - each.unwon == amount);
-        return overtaken < 0 ? this : with(overtaken, standing.get(overtaken).chargeback);
+    boolean hasOneOf(long unwon) {
+        return first(each -> each.unwon == unwon) >= 0;
     }
 
     private int first(Predicate<Standing> wanted) {

@@ -21,6 +21,11 @@ public record Refundable(ShardHistory history) {
         return balance.fundingRefunded.plus(balance.fundingUnsold);
     }
 
+    /** See {@link LegBalance#mayMistake}. */
+    public boolean mayMistakeWin(String checkout, String seller, long amount) {
+        return find(checkout, seller).mayMistake(amount);
+    }
+
     /** See {@link PerLeg#emptiedBefore}. */
     long emptied(Checkout checkout) {
         return IntStream.range(0, checkout.order().legCount())

@@ -11,6 +11,7 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.GatewayChoice;
 import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.GatewaySet;
@@ -53,6 +54,9 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
 
     /** For a seller who is waiting. All that was true when the parts were planned is checked again. */
     void resume(FinanceCommand.Advance step, long nowMs, Effects effects) {
+        if (adopt(nowMs, effects)) {
+            return;
+        }
         Divided parts = covered(GatewayNumber.BY_HASH);
         Fate bar = barTo(parts.payoutId());
         if (bar != null || parts.later().isEmpty()) {
@@ -84,8 +88,12 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
     /** The plan, without what the balance no longer covers. That comes off this gateway's parts first, and then off the last. */
     Divided covered(GatewayNumber drawnOn) {
         Divided parts = sweep.partsOf(seller);
+        return parts.cutTo(first(payable(), parts, drawnOn), Fate.INSUFFICIENT_FUNDS);
+    }
+
+    private static List<Draw> first(long amount, Divided parts, GatewayNumber drawnOn) {
         List<Draw> kept = new ArrayList<>();
-        long left = payable();
+        long left = amount;
         for (Draw part : parts.later().stream()
                 .sorted(Comparator.comparing(each -> each.gateway().equals(drawnOn)))
                 .toList()) {
@@ -94,7 +102,28 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
             }
             left -= part.amount();
         }
-        return parts.cutTo(kept, Fate.INSUFFICIENT_FUNDS);
+        return kept;
+    }
+
+    /** Returns whether a restore has booked the waiting part, as the lost cluster made it. It then counts as started. */
+    private boolean adopt(long nowMs, Effects effects) {
+        Divided parts = sweep.partsOf(seller);
+        if (!(payer.find(Saga.key(seller, parts.payoutId())) instanceof Payout made)
+                || !made.requester().key().isEmpty()
+                || !made.currency().equals(sweep.currency())) {
+            return false;
+        }
+        long rest = Draw.sum(parts.later()) - made.amount();
+        long dropped = parts.dropped() + Math.min(0, rest);
+        sweep.progress.reducePending(Math.min(0, dropped));
+        plan(new Divided(
+                parts.payoutId(),
+                first(rest, parts, made.gateway()),
+                Math.max(0, dropped),
+                dropped > 0 ? parts.why() : Fate.PAID));
+        sweep.waiting.remove(seller);
+        sweeps.settled(made, nowMs, effects);
+        return true;
     }
 
     /** Gives up all parts that have yet to start. */
@@ -133,7 +162,10 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
         Divided next = parts.at(Run.payoutAfter(parts.payoutId()), parts.later());
         if (sweeps.letsPartsWait()) {
             sweep.waiting.add(seller);
-            cut(sweep.canceled ? next.cutTo(List.of(), Fate.CANCELED) : next);
+            plan(next);
+            if (!adopt(nowMs, effects) && sweep.canceled) {
+                drop(Fate.CANCELED);
+            }
         } else {
             startAtOnce(next, nowMs, effects);
         }

@@ -39,6 +39,13 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
                 : Funding.NONE;
     }
 
+    /** Whether a callback's fact is left to its row, since only the feed shows what came before it. */
+    default boolean needsFeed(Movement fact, OperationRef parent) {
+        return fact.type() == Movement.Type.CHARGEBACK_REVERSAL
+                && this instanceof CheckoutBooks checkouts
+                && checkouts.shard().refundable().mayMistakeWin(parent.owner(), parent.part(), fact.amount());
+    }
+
     /** Of the operation that it is about. */
     OperationName nameOf(Difference found);
 

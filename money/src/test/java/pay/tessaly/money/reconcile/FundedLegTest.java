@@ -75,7 +75,8 @@ class FundedLegTest {
             chargeback 1500, chargeback 2500, allocate 0 0 1500 | won 1500                             | -2500 -2000 -3000 5700 1000 800 0 0
             chargeback 1500, chargeback 2500, allocate 0 0 1500 | won 4000                             | -5000 -2000 -3000 8200 1000 800 0 0
             chargeback 1500, allocate 0 0 1500           | chargeback 2500, won 2500                   | -3500 -2000 -3000 8200 1000 800 -1500 0
-            chargeback 1500, allocate 0 0 1500           | chargeback 700, won 700                     | -3500 -2000 -3000 8200 1000 800 -1500 0
+            chargeback 1500, allocate 0 0 1500, won 700  | chargeback 700                              | -3500 -2000 -3000 7500 1000 800 -800 0
+            chargeback 2500, won 1000, allocate 0 0 1500 | chargeback 2000, won 2000                   | -3500 -2000 -3000 8200 1000 800 -1500 0
             refund r 9800 0 0 0, refund s 200            | paid r, paid s                              | 0 0 0 0 0 0 0 0
             refund r 9800 0 0 0, refund s 200 0 -1 0     | paid r, paid s                              | 0 0 0 -1000 1000 0 0 0
             refund r 9800 0 0 0, refund s 200, paid s    | paid r, returned s                          | -100 -40 -60 -1600 1000 800 0 0
@@ -100,6 +101,7 @@ class FundedLegTest {
             chargeback 900, allocate 900 0 0, refund r 2000 101 0 0     | EXCEEDS_FEE
             chargeback 900, allocate 0 0 901                            | EXCEEDS_CHARGEBACK
             chargeback 900, won 900, allocate 0 0 1                     | EXCEEDS_CHARGEBACK
+            chargeback 900, won 900, chargeback 500, allocate 0 0 1     | EXCEEDS_CHARGEBACK
             refund r 9000, paid r, chargeback 900, allocate 0 0 501     | EXCEEDS_CHARGEBACK
             chargeback 900, allocate 0 0 1, allocate 0 0 2              | ALREADY_ALLOCATED
             chargeback 900, allocate 0 0 900, allocate 0 0 900          | OK

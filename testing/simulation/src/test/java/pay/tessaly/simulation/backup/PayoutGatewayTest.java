@@ -132,6 +132,27 @@ class PayoutGatewayTest {
                 .isEqualTo("paid");
     }
 
+    @Test
+    void aRestoredRunCountsThePartThatTheLostClusterMade() {
+        sellAt(USUAL, "a");
+        sellAt(OTHER, "a");
+        keepPending(OTHER);
+        run("monday");
+        shop.backUp();
+        gateway(OTHER).setWeather(Weather.INSTANT);
+
+        assertThat(shop.world.time().passUntil(() -> !payoutsAt(USUAL).isEmpty(), 900_000))
+                .isTrue();
+        gateway(USUAL).setWeather(Weather.INSTANT);
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        shop.steps.book();
+        shop.steps.resume("{}");
+        shop.world.time().passMs(500_000);
+        assertThat(shop.world.client().get("/v1/payout-runs/monday").at("/paid"))
+                .hasToString("{\"count\":1,\"amount\":2000}");
+    }
+
     /** A pending payout has no row, so only a search shows it. */
     @ParameterizedTest
     @CsvSource({
