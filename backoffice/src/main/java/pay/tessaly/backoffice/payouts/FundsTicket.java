@@ -47,7 +47,7 @@ public final class FundsTicket {
     /**
      * For a single payout. It waits while those ahead may empty its gateway.
      *
-     * @param then gets the other shards' holdings without all that is ahead, or null if they aren't known in time
+     * @param then gets the other shards' holdings, or null if they aren't known in time
      */
     public void read(String seller, Consumer<@Nullable Holdings> then) {
         ask(
@@ -68,15 +68,25 @@ public final class FundsTicket {
                         new Query.OfFinance(FinanceQuery.Subject.FUNDS_FOR_SELLER.of(seller, currency)),
                         0,
                         answer -> {
-                            Decoder own = answer instanceof Answer.Ok ok ? Reply.valueOf(ok.body()) : null;
-                            if (own == null
-                                    || new GatewayChoice(Holdings.read(own), elsewhere, (int) own.number(), amount)
-                                            .isContestedBy(ahead)) {
+                            Holdings safe = answer instanceof Answer.Ok ok
+                                    ? unlessContested(Reply.valueOf(ok.body()), elsewhere, ahead)
+                                    : null;
+                            if (safe == null) {
                                 reactor.loop().schedule(POLL_MS, () -> read(seller, then));
                             } else {
-                                then.accept(elsewhere.lessAtEach(ahead));
+                                then.accept(safe);
                             }
                         });
+    }
+
+    /** The shard chooses again when it applies the payout, and must then prefer no gateway that those ahead may empty. */
+    private @Nullable Holdings unlessContested(Decoder own, Holdings elsewhere, long ahead) {
+        var choice = new GatewayChoice(Holdings.read(own), elsewhere, (int) own.number(), amount);
+        int place = choice.fewestDraws().getFirst().place();
+        if (choice.spareAt(place) < 0) {
+            return elsewhere;
+        }
+        return choice.spareAt(place) < ahead ? null : elsewhere.lessBeside(place, ahead);
     }
 
     /** For a step of a run, whose amount isn't known beforehand. */
@@ -121,6 +131,6 @@ public final class FundsTicket {
                 .shards(ShardKinds.LEDGER)
                 .get(Finance.HOME)
                 .id();
-        reactor.router().read(home, new Query.OfFinance(FinanceQuery.queue(id, shard, currency, wanted)), 0, then);
+        reactor.router().read(home, new Query.OfFinance(FinanceQuery.queue(id, currency, wanted)), 0, then);
     }
 }

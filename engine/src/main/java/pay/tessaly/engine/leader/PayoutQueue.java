@@ -15,7 +15,7 @@ final class PayoutQueue {
     /** For one whose node has died. A reading of the shards and a write take less. */
     private static final long KEPT_MS = 8000;
 
-    private record Place(int shard, String currency, long amount, long sinceMs) {}
+    private record Place(String currency, long amount, long sinceMs) {}
 
     private final SequencedMap<String, Place> places = new LinkedHashMap<>();
 
@@ -28,11 +28,11 @@ final class PayoutQueue {
             places.remove(asked.id());
             return Verdict.OK;
         }
-        places.putIfAbsent(asked.id(), new Place(asked.limit(), asked.seller(), asked.from(), nowMs));
+        places.putIfAbsent(asked.id(), new Place(asked.seller(), asked.from(), nowMs));
         long ahead = places.entrySet().stream()
                 .takeWhile(each -> !each.getKey().equals(asked.id()))
                 .map(Map.Entry::getValue)
-                .filter(each -> each.shard != asked.limit() && each.currency.equals(asked.seller()))
+                .filter(each -> each.currency.equals(asked.seller()))
                 .mapToLong(Place::amount)
                 .sum();
         return Reply.of(out -> out.number(ahead));

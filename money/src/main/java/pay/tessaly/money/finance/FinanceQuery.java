@@ -31,7 +31,7 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         GATEWAY_CLEARING,
         /** Its holdings in the currency that stands for the seller, and then its {@link Sweeps.Turn} in the run. Since V0_6. */
         FUNDS_FOR_RUN,
-        /** For the home shard's leader: see {@link FinanceQuery#queue}. It gives the sum of other shards' amounts that are ahead. Since V0_6. */
+        /** For the home shard's leader: see {@link FinanceQuery#queue}. It gives the sum of the amounts that are ahead. Since V0_6. */
         QUEUE,
         /** Its holdings in the currency that is the id, and then the place of the seller's latest sale. Since V0_6. */
         FUNDS_FOR_SELLER;
@@ -52,8 +52,8 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
     }
 
     /** Takes or keeps a place among the payouts that are choosing their gateways. An amount of 0 gives it up. */
-    public static FinanceQuery queue(String ticket, int shard, String currency, long amount) {
-        return new FinanceQuery(Subject.QUEUE, currency, ticket, amount, shard);
+    public static FinanceQuery queue(String ticket, String currency, long amount) {
+        return new FinanceQuery(Subject.QUEUE, currency, ticket, amount, 0);
     }
 
     @Override

@@ -34,10 +34,9 @@ public record GatewayChoice(Holdings own, Holdings elsewhere, int home, long amo
         return !elsewhere.retired().has(planned.place()) && total(planned.place()) >= planned.amount();
     }
 
-    /** Whether the gateway that would pay lacks the amount only if other payouts take this much from it first. */
-    public boolean isContestedBy(long others) {
-        long spare = total(fewestDraws().getFirst().place()) - amount;
-        return spare >= 0 && spare < others;
+    /** What this gateway would have left. It is negative if it lacks the amount. */
+    public long spareAt(int place) {
+        return total(place) - amount;
     }
 
     /** What no other shard counts on, since it is left even if this one makes up for all that they have overdrawn. */

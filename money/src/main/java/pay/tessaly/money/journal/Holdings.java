@@ -61,11 +61,15 @@ public record Holdings(List<Long> byPlace, List<Long> overdrawn, GatewaySet reti
                 retired);
     }
 
-    public Holdings lessAtEach(long amount) {
+    /** As if other shards had drawn this much on each gateway but one. */
+    public Holdings lessBeside(int spared, long amount) {
+        List<Long> left = IntStream.range(0, gateways())
+                .mapToObj(place -> at(place) - (place == spared ? 0 : amount))
+                .toList();
         return new Holdings(
-                byPlace.stream().map(each -> each - amount).toList(),
+                left,
                 IntStream.range(0, gateways())
-                        .mapToObj(place -> Math.max(overdrawnAt(place), amount - at(place)))
+                        .mapToObj(place -> Math.max(overdrawnAt(place), -left.get(place)))
                         .toList(),
                 retired);
     }

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.money.journal.Split;
@@ -72,6 +73,30 @@ class GatewayFundsTest {
             shop.call("PUT", "/v1/payout-runs/r", "{'currency':'USD'}");
             shop.time.passMs(runAheadMs);
         }
+        payAllAtOnce(shop);
+        assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void thoseThatNoGatewayCoversAreRefusedThoughTheyComeTogether() {
+        var shop = new TwoPayers();
+        SELLERS.forEach(seller -> shop.sell(1, seller, 1000));
+        shop.addRow(1, "bank-transfers", -11_400);
+        shop.addRow(2, "bank-transfers", 600);
+        payAllAtOnce(shop);
+        assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(600L, 600L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "old-outside-rows-count-at-first-gateway", withExceptions = AssertionError.class)
+    void aRowThatRelease03BookedCountsAtItsOwnGateway() {
+        var shop = new TwoPayers(FeatureLevel.V0_3, World::addGateway);
+        shop.addRow(2, "bank-transfers", 500);
+        shop.restartAll();
+        assertThat(shop.heldAt(2)).isEqualTo(500);
+    }
+
+    private static void payAllAtOnce(TwoPayers shop) {
         SELLERS.forEach(seller -> shop.world
                 .client()
                 .insist(
@@ -80,7 +105,6 @@ class GatewayFundsTest {
                         "{\"currency\": \"USD\", \"amount\": 1000}",
                         _ -> {}));
         shop.time.passMs(20_000);
-        assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(0L, 0L);
     }
 
     @Test
