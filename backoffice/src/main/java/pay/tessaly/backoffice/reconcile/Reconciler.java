@@ -41,9 +41,11 @@ import pay.tessaly.money.reconcile.Breaks;
 import pay.tessaly.money.reconcile.CheckoutsRead;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.MisplacedRows;
+import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.reconcile.Sums;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
@@ -335,7 +337,12 @@ final class Reconciler implements Duty {
 
     private @Nullable Answer screen(ReconcileCommand command) {
         return switch (command) {
-            case ReconcileCommand.TakeBack fact -> redirect(fact.parent().owner());
+            case ReconcileCommand.TakeBack(Movement fact, OperationRef parent) -> {
+                Answer moved = redirect(parent.owner());
+                yield moved == null && state.books().needsFeed(fact, parent)
+                        ? Answer.ok(Verdict.OK::writeReply)
+                        : moved;
+            }
             case ReconcileCommand.TakeFailureRow row -> redirect(row.parent().owner());
             case ReconcileCommand.Reinstate record -> redirect(record.checkout());
             case ReconcileCommand.BookRow row -> redirect(row.row().id());
