@@ -1,10 +1,12 @@
 package pay.tessaly.cluster.restore;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.StoredCut;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 
@@ -32,7 +34,7 @@ public record Source(
                 if (setting == null) {
                     break;
                 }
-                newest = newest == null ? setting : newest;
+                newest = newest == null ? Objects.requireNonNullElse(ArchiveMove.upcoming(placement), setting) : newest;
                 if (setting.stage().isComplete()) {
                     return new Source(epoch, placement, null, newest, epoch == epochs.getFirst());
                 }

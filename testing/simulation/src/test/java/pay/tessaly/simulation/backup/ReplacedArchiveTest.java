@@ -74,6 +74,7 @@ class ReplacedArchiveTest extends ArchivedShop {
         assertThat(restored.copy().source().isComplete()).isFalse();
         operator.start(restored, 3);
         assertThat(shop.payable("a")).isEqualTo(200_000);
+        awaitState("on");
     }
 
     @Test
