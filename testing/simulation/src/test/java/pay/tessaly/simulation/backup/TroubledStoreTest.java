@@ -26,6 +26,7 @@ import pay.tessaly.cluster.restore.BlockingStore;
 import pay.tessaly.cluster.restore.Succession;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
@@ -269,29 +270,36 @@ class TroubledStoreTest extends ArchivedShop {
         String next = new Names(operator.liveClusterId()).epoch(2).root();
         store.refuseWrites(name -> name.startsWith(next));
         Machine stale = leaderOfCheckouts();
-        world.wires().censorWith((_, to, packet) -> Censor.without(packet, _ -> to == stale));
-        time.passMs(10_000);
-        trail("open");
-        sell(3);
+
         Wires.Censor onlyItsShard = (_, to, packet) -> Censor.without(
                 packet, message -> to == stale && (message.type() != Message.Type.PEER || message.target() != 1));
         world.wires().censorWith(onlyItsShard);
-        time.passMs(15_000);
+        time.passMs(30_000);
         Machine leader = leaderOfCheckouts();
+        assertThat(leader).isNotSameAs(stale);
+        world.client().call(leader, "PUT", Enabling.PATH, Enabling.waiting(false), _ -> {});
+        time.passMs(15_000);
+        orderAt(leader, "unarchived");
+        time.passMs(5000);
+        assertThat(shop.made(OperationType.CAPTURE)).hasSize(2);
         world.wires()
-                .censorWith((from, to, packet) -> Censor.without(
-                        onlyItsShard.cut(from, to, packet), _ -> from == leader && to != stale && to != leader));
-        world.client().call(leader, "PUT", "/v1/checkouts/last", """
-    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""", _ -> {});
+                .censorWith((from, to, packet) ->
+                        Censor.without(onlyItsShard.cut(from, to, packet), _ -> to != stale && to != leader));
+        orderAt(leader, "last");
+        time.passMs(200);
+        leader.kill();
         time.passMs(100);
-        if (leader != stale) {
-            leader.kill();
-        }
+        world.wires().censorWith(onlyItsShard);
         assertThat(time.passUntil(() -> stale.leads(1), 60_000)).as("%s", world).isTrue();
         time.passMs(3000);
         world.machines().forEach(Machine::destroy);
         operator.start(operator.takeOver(() -> {}), 3);
         assertThat(shop.payable("a")).isEqualTo(1000);
+    }
+
+    private void orderAt(Machine machine, String id) {
+        world.client().call(machine, "PUT", "/v1/checkouts/" + id, """
+    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""", _ -> {});
     }
 
     private Machine leaderOfCheckouts() {
