@@ -28,8 +28,10 @@ import pay.tessaly.cluster.route.Message;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.script.Candidacies;
 import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.store.LostOrders;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -283,16 +285,19 @@ class TroubledStoreTest extends ArchivedShop {
         time.passMs(5000);
         assertThat(shop.made(OperationType.CAPTURE)).hasSize(2);
         world.wires()
-                .censorWith((from, to, packet) ->
-                        Censor.without(onlyItsShard.cut(from, to, packet), _ -> to != stale && to != leader));
-        orderAt(leader, "last");
-        time.passMs(200);
-        leader.kill();
-        time.passMs(100);
-        world.wires().censorWith(onlyItsShard);
+                .censorWith((from, to, packet) -> Censor.without(
+                        onlyItsShard.cut(from, to, packet),
+                        message -> message.type() == Message.Type.PEER
+                                && Candidacies.isAgainst(
+                                        stale, from, to, world.shape().replicas(), message)));
+        time.passUntil(() -> world.machines().stream().anyMatch(machine -> machine.leads(1)), 60_000);
+        world.machines().stream()
+                .filter(machine -> machine != stale && machine.leads(1))
+                .forEach(Machine::kill);
         assertThat(time.passUntil(() -> stale.leads(1), 60_000)).as("%s", world).isTrue();
         time.passMs(3000);
         world.machines().forEach(Machine::destroy);
+        world.wires().censorWith((_, _, packet) -> packet);
         operator.start(operator.takeOver(() -> {}), 3);
         assertThat(shop.payable("a")).isEqualTo(1000);
     }
@@ -341,5 +346,17 @@ class TroubledStoreTest extends ArchivedShop {
         world.wires().censorWith((_, _, packet) -> packet);
         operator.start(operator.takeOver(() -> {}), 3);
         assertThat(shop.payable("a")).isEqualTo(2000);
+    }
+
+    @Test
+    @ExpectedToFail("archive-tail-loss-is-unseen")
+    void aStoreThatWentBackDoesNotPassForComplete() {
+        Map<String, byte[]> earlier = Map.copyOf(store.objects());
+        shop.order("held", Shop.MANUAL, "a");
+        LostOrders.loseAllWithTheirUploads(world);
+        store.objects().clear();
+        store.objects().putAll(earlier);
+        operator.start(operator.takeOver(() -> {}), 3);
+        assertThat(operator.tryToPromote().text("stage")).isNotEqualTo("live");
     }
 }
