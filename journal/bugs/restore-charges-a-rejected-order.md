@@ -13,4 +13,6 @@
 **No fix seemed possible** for one that is first sent again after the resume. Take two histories from one backup: in one the order was rejected, and in the other never sent. The backup and every read of the gateway are the
 same in both, and so is the request. The second must be charged, or no order ever could be. That last step was wrong, since a new order can [say that it is new](../recovery.md#refusing-in-both-histories), as it must since 0.6: `UntracedTest.aRejectedOrderThatIsFirstSentAgainAfterTheResumeIsNotCharged`, and `ErasTest` for the Java client.
 
+**It stays open** for a client that claims the new era for a repeat. The Java client does so after a restart, unless its program saved the era. `UntracedTest.norIsARejectedOrderThatARestartedClientRepeatsCharged` is expected to fail.
+
 **With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. A rejection is shown only once it is stored, so a repeat gets the same answer: `TakeOverTest.aRejectedOrderIsNotCharged`.

@@ -49,16 +49,13 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
     private boolean areDestroyed;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
         String oldKeys = System.getenv().getOrDefault(OLD_KEYS, "").strip();
         if (oldKeys.isEmpty() != areDestroyed) {
             throw CommandFailure.misuse(
                     "either set " + OLD_KEYS + " to the revoked gateway keys, or give --old-nodes-destroyed");
         }
-        List<String> references = Files.readAllLines(pending).stream()
-                .map(String::strip)
-                .filter(line -> !line.isEmpty())
-                .toList();
+        List<String> references = readPending();
         if (remote().find(RESTORE).path("payouts_wait").asBoolean(false)) {
             remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
             awaitRereading();
@@ -90,6 +87,17 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
                         "Waiting: old operations are being read again, to find those that failed after the backup");
             }
             Thread.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    private List<String> readPending() {
+        try {
+            return Files.readAllLines(pending).stream()
+                    .map(String::strip)
+                    .filter(line -> !line.isEmpty())
+                    .toList();
+        } catch (IOException unreadable) {
+            throw new CommandFailure(pending + " must be a readable file of UTF-8 text", unreadable);
         }
     }
 }

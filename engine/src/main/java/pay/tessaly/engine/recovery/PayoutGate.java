@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.shard.Intake;
 
 /**
  * Keeps new payouts back after a resume, until an operator has told the cluster what no gateway can: which gateways the lost cluster had,
@@ -13,7 +14,7 @@ public final class PayoutGate {
     /** All that the gate reads and changes starts with this. */
     public static final String PREFIX = "restore";
 
-    private static final String CLOSED = "restore-payouts";
+    private static final String CLOSED = Intake.PAYOUT_GATE;
     private static final String LISTED_AT = "restore-payouts-listed";
     private static final String FINISH_ASKED = "restore-finish";
 

@@ -5,7 +5,6 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.json.Json;
-import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.money.saga.Saga;
 
 /** The kinds of new work that an operator can pause. Work that was accepted before goes on to its end. */
@@ -13,6 +12,9 @@ public enum Intake {
     CHECKOUTS,
     REFUNDS,
     PAYOUTS;
+
+    /** Set while new payouts wait for an operator's answers after a restore. */
+    public static final String PAYOUT_GATE = "restore-payouts";
 
     private final String setting = "paused/" + Json.name(this);
 
@@ -28,7 +30,7 @@ public enum Intake {
     }
 
     public boolean awaitsOperator(Placement placement) {
-        return this == PAYOUTS && PayoutGate.isClosed(placement);
+        return this == PAYOUTS && placement.settings().containsKey(PAYOUT_GATE);
     }
 
     /** Whether it waits for the archive's store to record that nothing else does. */

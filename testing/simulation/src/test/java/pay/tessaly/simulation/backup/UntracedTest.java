@@ -148,6 +148,48 @@ class UntracedTest {
         assertThat(shop.made(OperationType.VOID)).hasSize(1);
     }
 
+    /** This client takes up the era that a refusal names, as the Java client does for an id that its process hasn't sent. */
+    @Test
+    @ExpectedToFail(value = "restore-charges-a-rejected-order", withExceptions = AssertionError.class)
+    void norIsARejectedOrderThatARestartedClientRepeatsCharged() {
+        shop.backUp();
+        shop.refuse("/v1/authorizations", 422);
+        shop.order("c", "", "a");
+        shop.world.time().passMs(60_000);
+        recover();
+
+        assertThat(shop.order("c", "", "a").text("status")).isNotEqualTo("completed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore-silently-drops-traceless-work", withExceptions = AssertionError.class)
+    void aSaleWithNoCardPartComesBack() {
+        shop.backUp();
+        shop.call("PUT", "/v1/checkouts/c?wait=2", """
+                {"shopper": "u", "currency": "USD",
+                 "legs": [{"seller": "a", "amount": 1000, "funding": [{"source": "gift", "amount": 1000}]}]}""");
+        long before = shop.payable("a");
+        recover();
+
+        assertThat(shop.payable("a")).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore-changes-answers", withExceptions = AssertionError.class)
+    void aPayoutThatFailedStillReadsSo() {
+        shop.backUp();
+        String before = shop.payOut("a", "p", 5).text("status");
+        recover();
+
+        assertThat(shop.call("GET", "/v1/sellers/a/payouts/p", "").text("status"))
+                .isEqualTo(before);
+    }
+
+    private void recover() {
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+    }
+
     @Test
     void aLostHoldIsTakenUpOnlyByAnOrderWithItsCard() {
         shop.backUp();
