@@ -13,6 +13,10 @@ The first version also refused step 3 of the manual after a trailing archive's r
 A cluster that is known to have lost history therefore takes an admin's and finance's writes. Another restore of it
 needs that step again anyway.
 
+So this is **open** for a trailing archive, and
+`OpenAnswersTest.aTrailingArchivesStandbyConfirmsNothingThatAnotherTakeOverDrops` is expected to fail. Moving that step
+behind the promotion would end it.
+
 **Cost.** Nodes of a lossless standby can be drained or removed only after its promotion, and it takes no backup.
 
 **Test.** `RouteRulesTest.aStandbyRefusesEveryWriteButThoseThatItNeeds`, and

@@ -7,6 +7,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.store.Enabling;
 
 /** Answers that are known to fall short. */
 class OpenAnswersTest {
@@ -38,6 +40,43 @@ class OpenAnswersTest {
 
         assertThat(api.takes(search + "&after=" + next).body().path("checkouts").size())
                 .isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "card-number-is-stored", withExceptions = AssertionError.class)
+    void aBareCardOfARareLengthIsRefused() {
+        ApiWorld api = new ApiWorld();
+
+        assertThat(List.of("4222222222222", "30569309025904", "6205500000000000004"))
+                .allMatch(card -> api.call(ApiWorld.order(
+                                        "c" + card.length(),
+                                        9,
+                                        "'payment_method':'t','metadata':{'note':'" + card + "'}"))
+                                .status()
+                        == 422);
+    }
+
+    @Test
+    @ExpectedToFail(value = "standby-confirms-what-a-restore-drops", withExceptions = AssertionError.class)
+    void aTrailingArchivesStandbyConfirmsNothingThatAnotherTakeOverDrops() {
+        ApiWorld api = new ApiWorld();
+        Client client = api.world.client();
+        Enabling.atOnce(api.world);
+        client.await("PUT", Enabling.PATH, Enabling.waiting(false));
+        api.time.passMs(15_000);
+        standBy(api.world);
+        boolean wasConfirmed = api.call(api.world.machines().getLast(), "PUT /v1/payout-holds/h {'reason':'fraud'}")
+                .isSuccess();
+        api.time.passMs(5000);
+        standBy(api.world);
+
+        assertThat(client.await("GET", "/v1/payout-holds/h", "").isSuccess()).isEqualTo(wasConfirmed);
+    }
+
+    private static void standBy(World world) {
+        world.machines().forEach(Machine::destroy);
+        ArchiveOperator operator = new ArchiveOperator(world);
+        operator.start(operator.takeOver(() -> {}), 3);
     }
 
     @Test
