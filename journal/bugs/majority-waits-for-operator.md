@@ -17,6 +17,10 @@
 The second row is a choice between letting X stand in and letting a replica restart beside a dead node. We keep the restarts, which are commoner. A model of three replicas lost a commit when X could stand in, even if only running peers could excuse it.
 `start-without` does make X stand in, so the command advises an empty folder for the node that it gives up.
 
+Since 0.6 a blackout beside a node that is already out [waits too](two-old-disks-look-healthy.md), unless there is a synchronous archive.
+
+That proof doesn't cover such an archive, which has all that was confirmed. A majority that reaches its end could go on, once X can upload nothing more. A node's lease in the store ends only by a seal of the whole cluster, so that needs a fence for one node. It wasn't built.
+
 **Cost.** None.
 
 **Test.** `cut-moves` has the late old host. `OpenOutagesTest.twoOfThreeServeAfterABlackout` is expected to fail.

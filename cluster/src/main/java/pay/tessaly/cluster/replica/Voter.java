@@ -10,6 +10,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
@@ -192,6 +193,10 @@ final class Voter implements Consensus.Owner {
         }
         if (hasLeader()) {
             ledMs = reactor.loop().nowMs();
+        } else if (shardId == Shard.DIRECTORY_ID && isListedElsewhere()) {
+            // The leader sends to the listed address until it gets a heartbeat from this one, so the router must look
+            // for it.
+            reactor.view().witness(shardId, View.NOT_WITNESSED);
         }
         if (rule.isHalted() && stateMachine != null && claim.holds() && claim.number() != Claim.UNNUMBERED) {
             mending.tick();
@@ -217,6 +222,11 @@ final class Voter implements Consensus.Owner {
         if (reactor.view().health().isImpaired()) {
             peers.broadcast(Kind.IMPAIRED, _ -> {});
         }
+    }
+
+    private boolean isListedElsewhere() {
+        Member listed = requireNonNull(reactor.view().settings().newest()).member(shared.node());
+        return listed != null && !listed.address().equals(shared.address());
     }
 
     private void probe() {

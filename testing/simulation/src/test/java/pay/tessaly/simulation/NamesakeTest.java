@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -46,6 +47,22 @@ class NamesakeTest {
         assertThat(world.machines()).filteredOn(Machine::wasDismissed).containsExactly(fresh);
         assertThat(statusAt(old)).doesNotContain("two processes");
         assertThat(misled.node().whyNotReady()).isEmpty();
+    }
+
+    @Test
+    void aReplacedNodeGetsItsNameBackOnceItsReplacementHasDied() {
+        world.found();
+        Machine old = world.machines().getFirst();
+        Machine fresh = world.addNamesake(old, false);
+        Runnable heal = FalseDeath.of(old, world);
+        fresh.start();
+        time.passMs(20_000);
+        assertThat(fresh.node().whyNotReady()).isEmpty();
+
+        world.leaveNameTo(old, fresh);
+        heal.run();
+
+        assertThat(time.passUntil(world::isReady, 30_000)).as("%s", world).isTrue();
     }
 
     private String statusAt(Machine machine) {
