@@ -33,10 +33,6 @@ If all gateways together lack the amount, the richest is asked. Failing the payo
 | Wait for the money | Breaks the promise that a saved payout ends within a minute |
 | **Refuse a request, and let a run make several ordinary payouts** | Chosen. The refusal is retriable, since the next sale may end it. A run has no single status to keep true |
 
-A run divides within its shard's own slices before it borrows. Those hold at least what the shard's sellers are owed, unless money went to the bank, so shards that run side by side never count on the same money.
-A request borrows before it is refused. Two that borrow at once can still overdraw a gateway. One owner of all reservations would stop that, at a commit on a second shard for each payout,
-and would still not know of a chargeback in the same second. Only the gateway can check its balance, and when it declines, the books stay right.
-
 Parts go one at a time, for the sake of restores. Sent together, a second part could be pending while the first never left, and a restored run that doesn't divide would pay the whole balance beside it.
 In order, a pending part always follows one that is in the feed, and the recovery searches for the successor of each run's payout that it meets.
 
@@ -49,6 +45,15 @@ seed 14 of `two-gateways` ended with a gateway at -510. So a later run takes tho
   If one has it, the open payout moves there before anything is sent. A run's payouts were searched for even after `recover --finish`; with several gateways, so are clients'.
 - **Reconciliation** took a row's gateway from its reference. A payout's row now keeps the feed that it came from, and so does its break, from which `recover` books it.
 
-## Left open
+## Shards that pay at once
 
-The late failure of a payout that a restored shard doesn't know yet counts in the balance of the gateway that its seller hashes to.
+Two shards that read at the same moment can count on the same money.
+
+| Option | Verdict |
+| --- | --- |
+| A run divides within its shard's own slices before it borrows | Release 0.5. It [divided needlessly](bugs/run-divides-what-one-gateway-has.md), and requests [still overdrew](bugs/payouts-overdraw-a-gateway.md) |
+| One shard commits every reservation | Exact, at a commit on a second shard for each payout |
+| Each shard announces what it wants, and backs off if another does | No centre, but nobody need ever win |
+| **A queue in the home leader's memory** | Chosen. A payout waits only if those ahead may empty its gateway. A run's shards take turns, and each step queues |
+
+A new leader's queue starts empty, so payouts that straddle a hand-over of the home shard can miss each other. No option knows of a chargeback in the same second either. Only the gateway can check its balance, and when it declines, the books stay right.

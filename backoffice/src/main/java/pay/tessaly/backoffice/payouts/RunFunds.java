@@ -13,8 +13,8 @@ import pay.tessaly.money.journal.Split;
 
 /** What a run's steps know of the other ledger shards: their holdings, and whether it is this shard's {@link Sweeps.Turn}. A reading on turn serves one step. */
 final class RunFunds {
-    /** After a pause as long as this, a run waits for a new reading. */
-    private static final long MAX_AGE_MS = 1000;
+    /** A reading that no step uses by then gives up its place in the queue. */
+    private static final long USED_WITHIN_MS = 50;
 
     private static final long ANY_AMOUNT = 1000 * Split.MAX_AMOUNT;
 
@@ -26,6 +26,7 @@ final class RunFunds {
     private final int shard;
     private @Nullable Reading latest;
     private long dueMs = Long.MIN_VALUE;
+    private int readings;
     private boolean isNext;
     private Runnable leave = () -> {};
 
@@ -37,10 +38,7 @@ final class RunFunds {
     /** Null if there is no recent one. It also starts the next, if that is due. */
     @Nullable
     Reading read(Sweep sweep, boolean takesTurns, long everyMs) {
-        if (reactor.loop().nowMs() - MAX_AGE_MS > dueMs) {
-            endStep();
-            latest = null;
-        }
+
         if (reactor.loop().nowMs() < dueMs || (latest != null && latest.isOnTurn)) {
             return latest;
         }
@@ -52,7 +50,14 @@ final class RunFunds {
             latest = sum == null ? null : new Reading(sum, queues && isNext);
             boolean isOnTurn = latest != null && latest.isOnTurn;
             dueMs = reactor.loop().nowMs() + (isOnTurn && takesTurns ? 0 : everyMs);
-            if (queues && !isOnTurn) {
+            if (isOnTurn) {
+                int number = ++readings;
+                reactor.loop().schedule(USED_WITHIN_MS, () -> {
+                    if (number == readings) {
+                        endStep();
+                    }
+                });
+            } else if (queues) {
                 leave.run();
             }
         };

@@ -31,7 +31,7 @@ public final class Splitter implements Scenario {
         return splitter;
     }
 
-    static Splitter onDemand(World world) {
+    public static Splitter onDemand(World world) {
         return new Splitter(world);
     }
 
@@ -41,7 +41,7 @@ public final class Splitter implements Scenario {
                 wanted + world.time().any(List.of(1, 1, 2))));
     }
 
-    void askFor(int count) {
+    public void askFor(int count) {
         if (!isAsking) {
             isAsking = true;
             wanted = count;

@@ -8,12 +8,37 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Wires;
 import tools.jackson.databind.JsonNode;
 
 class AllocationTest {
+    @Test
+    void aWinThatOvertakesItsChargebackUndoesNoOther() {
+        var shop = new TwoPayers();
+        shop.sell(1, "s", 10_000);
+        String chargeback =
+                "{\"operation\": \"" + shop.gateway(1).operations().getLast().id() + "\", \"amount\": %d}";
+        shop.gateway(1).control("POST", "/sim/chargebacks", chargeback.formatted(3000));
+        shop.time.passMs(15_000);
+        String first =
+                shop.world.client().get("/v1/late-facts").at("/late_facts/0/id").asString();
+        shop.call("PUT", "/v1/late-facts/" + first + "/allocation", "{'platform_share':3000}");
+        shop.gateway(1).setWeather(Weather.parse("{\"lose_callback\": 1}"));
+        shop.gateway(1).control("POST", "/sim/chargebacks", chargeback.formatted(700));
+        shop.time.passMs(100);
+        shop.gateway(1).setWeather(Weather.INSTANT);
+        shop.tell("chargeback-reversals", OperationType.CHARGEBACK);
+        assertThat(shop.world
+                        .client()
+                        .get("/v1/accounts/seller:s:payable?currency=USD")
+                        .path("balance")
+                        .asLong())
+                .isEqualTo(10_000);
+    }
+
     @Test
     void aBalanceThatIsReadAfterItsAnswerHasItsCredit() {
         var shop = new TwoPayers();

@@ -108,6 +108,15 @@ class GatewayFundsTest {
     }
 
     @Test
+    void aRunBetweenDistantNodesLeavesNoPlaceInTheQueue() {
+        var shop = new TwoPayers();
+        SELLERS.forEach(seller -> shop.sell(1, seller, 1000));
+        shop.world.wires().setDistance((_, _) -> 15);
+        shop.startRun("r");
+        assertThat(shop.run("r")).isEqualTo("completed 12000");
+    }
+
+    @Test
     void aRunListsWhatIsAboveTheLargestPayout() {
         var shop = new TwoPayers();
         shop.sell(1, "s", Split.MAX_AMOUNT);
