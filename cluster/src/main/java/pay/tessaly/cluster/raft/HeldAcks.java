@@ -43,14 +43,7 @@ final class HeldAcks {
         held.add(new Ack(index, deliver));
         release();
         if (!held.isEmpty()) {
-            // Entries that were added since may be left for the sync after this one's.
-            unsynced.stream()
-                    .filter(write -> write.index >= index)
-                    .findFirst()
-                    .filter(own -> index > syncedIndex && own.walPosition < log.walPosition())
-                    .ifPresentOrElse(
-                            own -> log.whenDurableUpTo(own.walPosition, this::release),
-                            () -> log.whenDurable(this::release));
+            log.whenDurable(this::release);
         }
     }
 

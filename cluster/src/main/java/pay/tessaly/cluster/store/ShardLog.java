@@ -251,11 +251,6 @@ public final class ShardLog {
         held.add(new Held(writtenUpTo, task));
     }
 
-    /** Like {@link #whenDurable}, for the changes up to an earlier {@link #walPosition}. It runs the task in a later turn. */
-    public void whenDurableUpTo(long walPosition, Runnable task) {
-        wal.whenDurable(walPosition, loop, task);
-    }
-
     /** Like {@link #whenDurable}, for a message that may be lost. It is, once a hung disk has held up many. */
     public void sendWhenDurable(Runnable send) {
         if (held.size() < MAX_HELD_MESSAGES) {
