@@ -2,6 +2,7 @@ package pay.tessaly.simulation.consensus;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -43,11 +44,15 @@ public final class RoundTrips implements Scenario {
                 .orElseThrow();
         Machine follower = time.any(
                 world.machines().stream().filter(each -> each != leader).toList());
-        leader.delayLogWrites(leaderDiskMs);
+        Consumer<Reply> onWritten = reply -> {
+            // Not while the log is idle, when the first round could queue behind the health check's own sync.
+            leader.delayLogWrites(leaderDiskMs);
+            writes.add(reply);
+        };
         time.repeat(
                 MEAN_GAP_MS,
                 world::isFaulty,
-                () -> world.client().call(follower, "PUT", "/v1/checkouts/far-" + sent++, Probe.CHECKOUT, writes::add));
+                () -> world.client().call(follower, "PUT", "/v1/checkouts/far-" + sent++, Probe.CHECKOUT, onWritten));
         time.repeat(
                 MEAN_GAP_MS,
                 world::isFaulty,

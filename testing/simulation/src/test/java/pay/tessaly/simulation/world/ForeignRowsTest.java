@@ -8,6 +8,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import tools.jackson.databind.JsonNode;
 
@@ -32,13 +33,7 @@ class ForeignRowsTest extends DoubtWorld {
     @Test
     void aPayoutThatWasAnsweredAsDeclinedAndYetSettledIsABreak() {
         declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.FAILURE_ROWS)));
-        world.gateway()
-                .rewriteAnswers((request, answer) -> isWrite(request)
-                        ? json(200, new String(answer.body(), UTF_8).replace("succeeded", "declined"))
-                        : answer);
-        payOut();
-        time.passMs(60_000);
-        Violation.unless(status(PAYOUT).equals("failed"), "the payout wasn't declined");
+        settleADeclinedPayout();
 
         assertThat(breaks()).containsExactly("declined_but_settled");
         assertThat(world.client().get("/v1/late-facts").path("late_facts")).isEmpty();
@@ -66,6 +61,24 @@ class ForeignRowsTest extends DoubtWorld {
 
         assertThat(breaks()).containsExactly("duplicate");
         assertBooks(1500 - 2 * Long.parseLong(row.split(",", -1)[6]), 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "wrong-decline-passes-for-a-late-failure", withExceptions = AssertionError.class)
+    void aWrongDeclineIsABreakWithoutFailureRowsToo() {
+        settleADeclinedPayout();
+
+        assertThat(breaks()).isNotEmpty();
+    }
+
+    private void settleADeclinedPayout() {
+        world.gateway()
+                .rewriteAnswers((request, answer) -> isWrite(request)
+                        ? json(200, new String(answer.body(), UTF_8).replace("succeeded", "declined"))
+                        : answer);
+        payOut();
+        time.passMs(60_000);
+        Violation.unless(status(PAYOUT).equals("failed"), "the payout wasn't declined");
     }
 
     private void assertBooks(long balance, int openBreaks) {
