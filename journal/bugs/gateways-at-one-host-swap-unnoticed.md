@@ -10,4 +10,4 @@
 
 **What stays.** A cluster that 0.4 founded has no paths on record. There a swap shows only once either gateway has a settled row. Recording the paths that the first upgraded node has would repeat [an earlier mistake](first-upgraded-node-names-the-account.md).
 
-**Test.** `KeySafetyTest.gatewaysAtOneHostDifferByTheirPaths`, `GatewayIdentityTest.anotherPathIsAnotherAddressUnlessNoneIsOnRecord`.
+**Test.** `KeySafetyTest.gatewaysAtOneHostDifferByTheirPaths`, `GatewayIdentityTest.anotherPathIsAnotherAddressUnlessNoneIsOnRecord`. `andAlsoIfNoneIsOnRecord` shows what stays, and is expected to fail.

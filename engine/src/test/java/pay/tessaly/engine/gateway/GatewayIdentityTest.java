@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.OperationRef;
@@ -175,6 +176,22 @@ class GatewayIdentityTest {
         settings.putAll(new GatewaySettings(List.of("founded/a"), 40_000, false).settings());
         assertThat(start("founded/a", EMPTY).isProved()).isTrue();
         assertThat(start("founded/b", EMPTY).fault()).contains("no payment has settled at founded/a");
+    }
+
+    @Test
+    @ExpectedToFail(value = "gateways-at-one-host-swap-unnoticed", withExceptions = AssertionError.class)
+    void andAlsoIfNoneIsOnRecord() {
+        start("founded/a", EMPTY);
+        assertThat(start("founded/b", EMPTY).isProved()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "wrong-account-passes-identity", withExceptions = AssertionError.class)
+    void anotherAccountAtTheSameAddressIsRefusedBeforeAnythingHasSettled() {
+        start("founded", EMPTY);
+        assertThat(start("founded", page("1,op_1,capture,other:c:1:a:1,p,USD,5,t\n"))
+                        .isProved())
+                .isFalse();
     }
 
     @Test
