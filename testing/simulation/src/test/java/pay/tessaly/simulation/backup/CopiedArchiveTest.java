@@ -2,9 +2,11 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
@@ -32,14 +34,23 @@ class CopiedArchiveTest {
     @Test
     @ExpectedToFail(value = "take-over-from-copy-leaves-old-nodes-paying", withExceptions = AssertionError.class)
     void norIsOneAtTheSameAddress() {
-        World world = new Shop().world;
+        Shop shop = new Shop();
+        World world = shop.world;
         Enabling.atOnce(world);
-        List<String> old = world.machines().stream().map(Machine::name).toList();
-        // To the new nodes, a store that the old ones no longer reach is just like a copy.
-        var _ = world.store().cutOff(old::contains);
-        var operator = new ArchiveOperator(world);
-        operator.start(operator.takeOver(() -> {}), 3);
+        shop.sell("c", "a");
+        world.time().passMs(5000);
+        // The one store plays the original first, and then the copy.
+        var copy = new TreeMap<>(world.store().objects());
+        world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
+        shop.payOut("a", "by-old", 1);
+        world.machines().forEach(Machine::destroy);
+        world.time().passMs(5000);
+        world.store().objects().clear();
+        world.store().objects().putAll(copy);
+        world.gateway().setWeather(Weather.INSTANT);
+        new ArchiveOperator(world).loseAllAndRestore();
+        shop.payOut("a", "by-new", 5);
 
-        assertThat(operator.tryToPromote().text("stage")).isNotEqualTo("live");
+        assertThat(shop.made(OperationType.PAYOUT)).hasSizeLessThan(2);
     }
 }
