@@ -21,6 +21,7 @@ import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.fault.Namesakes;
 import pay.tessaly.simulation.fault.StaleLeader;
 import pay.tessaly.simulation.fault.Upgrade;
+import pay.tessaly.simulation.finance.AlikeGateways;
 import pay.tessaly.simulation.finance.ClosedPeriods;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.finance.TwoGateways;
@@ -108,6 +109,14 @@ public final class Suites {
                             FeatureLevel.LATEST,
                             World::addGateway),
                     20),
+            new Listed(
+                    new Suite(
+                            "alike-gateways",
+                            time -> Shape.small(time).withShards(1, time.any(List.of(1, 2, 3))),
+                            world -> List.of(new Faults(world), new ReplicasAgree(world), new AlikeGateways(world)),
+                            FeatureLevel.LATEST,
+                            World::addAlikeGateway),
+                    10),
             new Listed(
                     new Suite("elections", Suites::electionShape, world -> payments(world, 150, new Ambush(world))),
                     200),

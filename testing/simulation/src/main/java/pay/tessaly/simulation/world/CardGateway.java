@@ -50,11 +50,18 @@ public final class CardGateway implements Surroundings {
     private BiFunction<Request, Response, Response> rewriter = (_, answer) -> answer;
     private long interceptedDelayMs;
     private long dateErrorMs;
+    final long salt;
 
     CardGateway(World world) {
+        this(world, world.time().random().nextLong());
+    }
+
+    /** @param salt gateways with the same one give their operations the same ids */
+    CardGateway(World world, long salt) {
+        this.salt = salt;
         this.world = world;
         time = world.time();
-        gateway = new SimulatedGateway(KEY, WEBHOOK_SECRET, time.random().nextLong(), 1);
+        gateway = new SimulatedGateway(KEY, WEBHOOK_SECRET, salt, 1);
         Handler rules = gateway.handler(this);
         handler = (request, respond) -> {
             Response instead = interceptor.apply(request);

@@ -282,6 +282,12 @@ public final class World {
         gateways.add(new CardGateway(this));
     }
 
+    /** Only before the founding. It numbers its operations as the first does. */
+    public void addAlikeGateway() {
+        foundingGateways++;
+        gateways.add(new CardGateway(this, gateway().salt));
+    }
+
     /** Only before the founding. It comes before {@link #gateway} in the nodes' flags. */
     public void addGatewayInFront() {
         foundingGateways++;

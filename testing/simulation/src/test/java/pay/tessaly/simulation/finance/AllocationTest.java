@@ -8,11 +8,13 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.gatewaysimulator.model.OperationType;
-import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Wires;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 class AllocationTest {
     @Test
@@ -20,17 +22,19 @@ class AllocationTest {
         var shop = new TwoPayers();
         shop.sell(1, "s", 10_000);
         String chargeback =
-                "{\"operation\": \"" + shop.gateway(1).operations().getLast().id() + "\", \"amount\": %d}";
-        shop.gateway(1).control("POST", "/sim/chargebacks", chargeback.formatted(3000));
+                "{\"operation\": \"" + shop.gateway(1).operations().getLast().id() + "\", \"amount\": 3000}";
+        Response made = shop.gateway(1).control("POST", "/sim/chargebacks", chargeback);
+        ObjectNode win = ((ObjectNode) JsonMapper.shared().readTree(made.body()).at("/operations/0"))
+                .put("id", "win")
+                .put("type", "chargeback_reversal")
+                .put("amount", 700);
         shop.time.passMs(15_000);
         String first =
                 shop.world.client().get("/v1/late-facts").at("/late_facts/0/id").asString();
         shop.call("PUT", "/v1/late-facts/" + first + "/allocation", "{'platform_share':3000}");
-        shop.gateway(1).setWeather(Weather.parse("{\"lose_callback\": 1}"));
-        shop.gateway(1).control("POST", "/sim/chargebacks", chargeback.formatted(700));
-        shop.time.passMs(100);
-        shop.gateway(1).setWeather(Weather.INSTANT);
-        shop.tell("chargeback-reversals", OperationType.CHARGEBACK);
+        // The simulated gateway has one dispute for each capture, so this win has no row.
+        shop.gateway(1).callBack("{\"operation\": " + win + '}');
+        shop.time.passMs(2000);
         assertThat(shop.world
                         .client()
                         .get("/v1/accounts/seller:s:payable?currency=USD")
