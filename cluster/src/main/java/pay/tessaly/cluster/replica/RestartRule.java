@@ -332,11 +332,12 @@ final class RestartRule {
                 .isPresent();
     }
 
-    /** An old disk catches up from a whole shard. But once a peer is given up, it may be the only one that had that peer's commits. */
+    /** An old disk catches up from a whole shard. But once a peer is lost or given up, it may be the only one that had that peer's commits. */
     private List<Integer> findDamaged() {
         List<Integer> withOld = replicasThat(each ->
                 isKnownOld(each) || (countsAsDamaged(each) && !furthestMark().saysOut(each)));
-        boolean givesUp = (isSeatForced || !abandoned.isEmpty()) && doubtsDisks.getAsBoolean();
+        boolean isAnyLost = withOld.stream().anyMatch(each -> each != newSeat && countsAsDamaged(each));
+        boolean givesUp = (isSeatForced || isAnyLost || !abandoned.isEmpty()) && doubtsDisks.getAsBoolean();
         return givesUp && withOld.size() > Shard.minorityOf(replicas) ? withOld : replicasThat(this::countsAsDamaged);
     }
 

@@ -401,7 +401,10 @@ final class Voter implements Consensus.Owner {
         Shard.Move move = shard().move();
         rule.setMovingIn(move != null && move.replicaId() == replicaId);
         firstReportMs = Math.min(firstReportMs, reactor.loop().nowMs());
-        rule.setWaitsForAbsent(reactor.loop().nowMs() - firstReportMs < ABSENT_ANSWER_MS);
+        // The peer that vouches may have been replaced unawares. So it alone lets in no machine that the directory
+        // hasn't listed.
+        rule.setWaitsForAbsent(reactor.loop().nowMs() - firstReportMs < ABSENT_ANSWER_MS
+                || (claim.isRequired() && isListedElsewhere()));
         Shard.Move switched = shard().switchedMove();
         rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
         rule.setSeatForced(switched != null && switched.ticket() == 0);

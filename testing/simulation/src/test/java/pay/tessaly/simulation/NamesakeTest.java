@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.world.Machine;
@@ -63,6 +64,40 @@ class NamesakeTest {
         heal.run();
 
         assertThat(time.passUntil(world::isReady, 30_000)).as("%s", world).isTrue();
+    }
+
+    @Test
+    void aNodeThatWasReplacedUnawaresLetsNoUnlistedMachineIn() {
+        assertThat(makesASecondMajority(false)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "replaced-machines-vouch-for-each-other", withExceptions = AssertionError.class)
+    void norOneAtTheListedAddress() {
+        assertThat(makesASecondMajority(true)).isFalse();
+    }
+
+    /** One node is replaced while it is cut off and has another out. Then a namesake of the third starts beside it. */
+    private boolean makesASecondMajority(boolean atTheListedAddress) {
+        world.found();
+        Machine unaware = world.machine("n0");
+        Machine out = world.machine("n1");
+        Machine third = world.machine("n2");
+        out.kill();
+        time.passMs(25_000);
+        Machine replacement = world.addNamesake(unaware, false);
+        var _ = FalseDeath.of(unaware, world);
+        out.start();
+        replacement.start();
+        time.passMs(30_000);
+
+        Machine stray = world.addNamesake(third, atTheListedAddress);
+        Set<Machine> majority = Set.of(out, third, replacement);
+        world.wires().add(new Wires.Trouble(majority, Set.of(stray), 1, 0, false));
+        world.wires().add(new Wires.Trouble(Set.of(stray), majority, 1, 0, false));
+        world.leaveNameTo(stray, third);
+        stray.start();
+        return time.passUntil(() -> unaware.leads(1) || stray.leads(1), 30_000);
     }
 
     private String statusAt(Machine machine) {

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.script.OldDisks;
@@ -64,6 +65,25 @@ class OpenOutagesTest {
         forceAStartOnAnOldCopy(false);
 
         assertThat(getsALeader()).isFalse();
+    }
+
+    @Test
+    void anEmptyReplacementDoesNotEndThatHalt() {
+        forceAStartOnAnOldCopy(true);
+        world.machine("n1").wipe();
+        world.machine("n1").start();
+
+        assertThat(getsALeader()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "copies-from-before-upgrade-skip-current-node", withExceptions = AssertionError.class)
+    void copiesFromAnEarlierLevelWaitForTheCurrentNodeToo() {
+        World earlier = new World(new Timeline(1, null), world.shape(), FeatureLevel.V0_5);
+        earlier.found();
+        String saved = new OldDisks(earlier).goBackUnseen();
+
+        assertThat(earlier.client().await("GET", saved, "").status()).isEqualTo(200);
     }
 
     /** Only n0 and n1 have the sale. Then all lose power, n0 goes back to a copy, and n1 stays dead. */

@@ -3,7 +3,8 @@ package pay.tessaly.simulation.script;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.simulation.fault.FalseDeath;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Scenario;
@@ -97,17 +98,20 @@ public final class OldDisks implements Scenario {
     private void lossShows() {
         List<MemoryDisk> old = copyWhileOthersAreOut();
         saveOnAll();
-        List<Runnable> cuts =
-                current.stream().map(machine -> FalseDeath.of(machine, world)).toList();
+        // They compare histories before the fork, so only a running replica can notice it.
+        world.wires()
+                .censorWith((from, to, packet) -> Censor.without(
+                        packet,
+                        message -> message.type() != Message.Type.LINEAGE
+                                && (current.contains(from) || current.contains(to))));
         restartOn(old);
         giveOthersUp();
-        cuts.forEach(Runnable::run);
+        world.wires().censorWith((_, _, packet) -> packet);
         time.passMs(SERVING_MS);
         Violation.unless(
                 current.stream()
-                        .allMatch(machine -> !machine.node().whyNotReady().isEmpty()
-                                || machine.disk().list("set-aside").stream()
-                                        .anyMatch(file -> file.startsWith("shard-" + Stage.SHARD))),
+                        .allMatch(machine -> machine.disk().list("set-aside").stream()
+                                .anyMatch(file -> file.startsWith("shard-" + Stage.SHARD))),
                 "a replica with writes that the others lost went on as if nothing had happened: %s",
                 world);
         time.count("losses that showed", 1);
