@@ -32,7 +32,7 @@ was longer than the last. Repeating the late ones together wasn't enough: one dr
 There is no manifest, and uploads overlap, so a gap at the end of a log is normal. Each log object therefore says what its node had counted as stored, and a replay that falls short of that fails.
 That was thought to be enough. A model-run test then deleted the whole `log` folder, and got a restore of the first bases with exit status 0; the newest placements could go unnoticed too.
 Now an object of the log is stored before each base, and one after each placement names it. That adds a small write to a change of leaders, and an idle cluster writes its bases again every five minutes.
-The loss of a log's last objects is still found only if another shard depends on them.
+The loss of a log's last objects shows by [its head](bugs/archive-tail-loss-is-unseen.md).
 
 ## Old disks
 
@@ -85,6 +85,8 @@ Both were changed before the third run, so we don't know how much each gave. Adm
 
 The failed audit also reported 50,120 lost orders, 194,725 wrong states and 79 legs with funds left pending. The examples that we read fit clients that had given up, and none recurred once no client did.
 An order that had only ever been refused counted as lost when its last read got 404. That was the audit's own fault, and is fixed.
+Those counts are still not traced one by one. A repeat of that build on four overloaded cores, with `WARM_S=40`, was still waiting for final states when it was stopped after eight minutes, and so gave no audit.
+With the first authorization gated, one run at rate 1000 on those cores (`RAMP_S=15 WARM_S=30 OUTAGE_S=90`) passed with one `promote` and an audit that found nothing.
 
 **The backlog still takes long.** In the third run the refusals ended about 85 s after the promotion, some 10 s before the first calls would have been overdue. In the first minute only 10 to 18% of new checkouts were accepted.
 In a shorter run with the same outage, each node refused 105,000 calls a second and took 4,900 captures of legs, with its reactors 75% busy. Captures and new orders are refused alike, although each order brings about four more captures.

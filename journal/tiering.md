@@ -64,9 +64,8 @@ Each replica reads a segment back before it evicts it. That fetches the history 
 ## Limits
 
 - A split and a restore read all evicted history, and a child needs room for its half until it has taken over. A child that shared its parent's segments would avoid the first, and outlines in the store the second.
-- Reconciliation's findings commit together, so over about 500 that each need an evicted checkout of their own page would never fit the cache at once. That takes as many saved declines on old checkouts. It is reasoned, not seen.
 - What stays in an outline is decided once. Holds that were open then stay for good.
-- Nothing checks the store's old segments afterwards, but a drill into a new folder.
+- The store has [the only copy](bugs/evicted-history-has-one-copy.md).
 
 ## What it saves and costs
 

@@ -31,4 +31,6 @@ A hold without terms matches any card, as before. So a callback that leaves its 
 | Mark only the orders of a restored cluster | It is free until a restore, but an honest repeat would need a second hold |
 | Make the first authorization wait for the store | A third write of the store on every checkout |
 
-**Test.** The suite `lost-orders`, with a planted bug for the search and one for the callback. `TakeOverTest` has both repeats, and `UntracedTest.aLostHoldIsTakenUpOnlyByAnOrderWithItsCard` the backup's.
+**Test.** The suite `lost-orders`, with a planted bug for the search and one for the callback. `UntracedTest.aLostHoldIsTakenUpOnlyByAnOrderWithItsCard` has the backup's case.
+
+Release 0.6 took the table's last option too, so [a complete archive loses no such order](take-over-leaves-holds.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The clients' repeats compete with new orders. The command had one call's patience.
 
-**Fix.** `promote` now asks again for as long as the feeds make progress, and the drill and the tests run it once.
+**Fix.** `promote` now asks again for as long as the feeds make progress, and the drill runs it once.
 
 **What is left.** The refusals. Letting captures go before new orders wasn't tried.
 
