@@ -37,10 +37,10 @@ class AllocationTest {
         shop.time.passMs(2000);
         assertThat(shop.world
                         .client()
-                        .get("/v1/accounts/seller:s:payable?currency=USD")
+                        .get("/v1/accounts/platform:goodwill?currency=USD")
                         .path("balance")
                         .asLong())
-                .isEqualTo(10_000);
+                .isEqualTo(-3000);
     }
 
     @Test
