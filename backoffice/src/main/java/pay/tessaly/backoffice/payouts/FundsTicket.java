@@ -23,6 +23,10 @@ import pay.tessaly.money.saga.Reply;
  */
 public final class FundsTicket {
     private static final long POLL_MS = 20;
+    private static final long RENEW_MS = 400;
+
+    /** No write takes longer. */
+    private static final long WRITE_MS = 10_000;
 
     private final Reactor reactor;
     private final int shard;
@@ -30,6 +34,7 @@ public final class FundsTicket {
     private final long amount;
     private final String id;
     private final long giveUpMs;
+    private boolean isHeld;
 
     public FundsTicket(Reactor reactor, int shard, String currency, long amount) {
         this.reactor = reactor;
@@ -105,6 +110,10 @@ public final class FundsTicket {
             ahead.accept(0);
             return;
         }
+        if (!isHeld) {
+            isHeld = true;
+            renewLater();
+        }
         send(amount, answer -> {
             if (answer instanceof Answer.Ok ok && reactor.loop().nowMs() < giveUpMs) {
                 ahead.accept(Reply.valueOf(ok.body()).number());
@@ -114,11 +123,21 @@ public final class FundsTicket {
         });
     }
 
+    private void renewLater() {
+        reactor.loop().schedule(RENEW_MS, () -> {
+            if (isHeld && reactor.loop().nowMs() < giveUpMs + WRITE_MS) {
+                send(amount, _ -> {});
+                renewLater();
+            }
+        });
+    }
+
     public void leaveWhen(BooleanSupplier isOver) {
         if (id.isEmpty()) {
             return;
         }
         if (isOver.getAsBoolean()) {
+            isHeld = false;
             send(0, _ -> {});
         } else {
             reactor.loop().schedule(POLL_MS, () -> leaveWhen(isOver));

@@ -2,7 +2,6 @@ package pay.tessaly.engine.leader;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
@@ -12,23 +11,21 @@ import pay.tessaly.money.saga.Verdict;
  * those ahead of it, whose money no reading of the shards need show yet.
  */
 final class PayoutQueue {
-    /** For one whose node has died. A reading of the shards and a write take less. */
-    private static final long KEPT_MS = 8000;
+    /** A place is renewed several times in this time, unless its node has died. */
+    private static final long KEPT_MS = 1500;
 
-    private record Place(String currency, long amount, long sinceMs) {}
+    private record Place(String currency, long amount, long renewedMs) {}
 
-    private final SequencedMap<String, Place> places = new LinkedHashMap<>();
+    private final Map<String, Place> places = new LinkedHashMap<>();
 
     /** See {@link FinanceQuery.Subject#QUEUE}. */
     Reply answer(FinanceQuery asked, long nowMs) {
-        while (!places.isEmpty() && places.firstEntry().getValue().sinceMs + KEPT_MS < nowMs) {
-            places.pollFirstEntry();
-        }
+        places.values().removeIf(each -> each.renewedMs + KEPT_MS < nowMs);
         if (asked.from() == 0) {
             places.remove(asked.id());
             return Verdict.OK;
         }
-        places.putIfAbsent(asked.id(), new Place(asked.seller(), asked.from(), nowMs));
+        places.put(asked.id(), new Place(asked.seller(), asked.from(), nowMs));
         long ahead = places.entrySet().stream()
                 .takeWhile(each -> !each.getKey().equals(asked.id()))
                 .map(Map.Entry::getValue)

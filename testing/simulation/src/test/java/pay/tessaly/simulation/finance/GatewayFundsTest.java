@@ -116,6 +116,31 @@ class GatewayFundsTest {
         assertThat(shop.run("r")).isEqualTo("completed 12000");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void norDoesANodeThatFreezes(int node) {
+        var shop = new TwoPayers();
+        SELLERS.forEach(seller -> shop.sell(1, seller, 1000));
+        shop.world.wires().setDistance((_, _) -> 15);
+        Machine frozen = shop.world.machines().get(node);
+        String amount = "{\"currency\": \"USD\", \"amount\": %d}";
+        shop.world.client().call(frozen, "PUT", "/v1/sellers/s0/payouts/p", amount.formatted(12_000), _ -> {});
+        shop.time.passMs(25);
+        frozen.freeze();
+        long frozenMs = shop.time.nowMs();
+        shop.time.passMs(2000);
+        assertThat(shop.world
+                        .client()
+                        .await(
+                                () -> shop.world.machines().get((node + 1) % 3),
+                                "PUT",
+                                "/v1/sellers/s1/payouts/p",
+                                amount.formatted(1))
+                        .isSuccess())
+                .isTrue();
+        assertThat(shop.time.nowMs() - frozenMs).isLessThan(4000);
+    }
+
     @Test
     void aRunListsWhatIsAboveTheLargestPayout() {
         var shop = new TwoPayers();
