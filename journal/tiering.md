@@ -31,6 +31,7 @@ By these shares, evicting both the first and the last would give 4.9 times. So n
 **In that run, 1,018,755 new ids came with 38 fetches, where the aim is none.** All fell in the sale's first 27 s, just after a rebuild had moved the leaders. The 800,000 ids after that came with none.
 A new leader reads up to 16 MB again for its search index, and only 7 MB of each shard were local. That is the likely cause, but it wasn't traced.
 An earlier run, on cores so overloaded that its first sale failed the audit and nodes kept giving up their leaders, made 9,979 fetches beside 1.06 million new ids. Neither was traced.
+That sale also failed `clearing`. One repeat with release 0.5.0 on three cores failed `in_time` for 4,246 checkouts, and not `clearing`, so that is untraced too.
 
 Ledger shards evict nothing. A statement walks a seller's entries backwards, one read each, `verify` reads each replica's own copy, and accounts live in that history. Each would need a design of its own.
 
