@@ -115,6 +115,21 @@ class OpenOutagesTest {
         assertThat(getsALeader()).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(value = "four-of-five-wait-for-one-dead", withExceptions = AssertionError.class)
+    void fourOfFiveServeAfterThreeHaveCrashed() {
+        World five =
+                new World(new Timeline(1, null), world.shape().withNodes(5, 0).withReplicas(5, 5));
+        five.found();
+        five.machine("n0").cutPower();
+        five.time().passMs(30_000);
+        five.machines().subList(1, 4).forEach(Machine::cutPower);
+        five.machines().subList(1, 4).forEach(Machine::start);
+
+        assertThat(five.time().passUntil(() -> five.machines().stream().anyMatch(each -> each.leads(1)), 30_000))
+                .isTrue();
+    }
+
     private boolean getsALeader() {
         return time.passUntil(() -> world.machines().stream().anyMatch(machine -> machine.leads(1)), 60_000);
     }
