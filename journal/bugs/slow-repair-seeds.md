@@ -10,4 +10,4 @@
 
 **Cost.** Up to 5 MB more are read after each repair.
 
-**Test.** Seed 34 of `damaged-histories` failed without it, on that day's code.
+**Test.** `LongRepairTest.damageThatIsScatteredOverAllReplicasIsRepairedWithinAMinute`. Seed 34 of `damaged-histories` failed without it, on that day's code.

@@ -21,16 +21,12 @@ public final class Scrubber {
     /** While it is rewriting plain checksums. */
     private static final int REWRITE_STEP_BYTES = 2 << 20;
 
-    /** Damage seldom comes alone. One step goes up to the next damaged record, and another reports it. */
-    private static final int STEPS_AFTER_REPAIR = 2;
-
     private final Supplier<HistoryFile> file;
     private final Jobs jobs;
     private final DamageCounts counts;
     private final NavigableSet<Long> damaged = new TreeSet<>();
     private long checkedUpTo = HistoryFile.START;
     private @Nullable Runnable awaitingRepair;
-    private int stepsDue;
 
     Scrubber(Supplier<HistoryFile> file, Jobs jobs, DamageCounts counts) {
         this.file = file;
@@ -40,7 +36,6 @@ public final class Scrubber {
 
     /** Checks one more stretch of what is written. The task runs once that leaves no plain checksum. */
     void step(long upTo, Runnable onAllSalted) {
-        stepsDue = Math.max(0, stepsDue - 1);
         HistoryChecksums.Plain plain = file.get().plain();
         long from = checkedUpTo;
         if (!plain.equals(HistoryChecksums.Plain.ALL) && plain.from() < Math.min(upTo, plain.upTo())) {
@@ -56,11 +51,6 @@ public final class Scrubber {
             jobs.attempt(
                     () -> check(from, upTo), end -> checkedUpTo = end < upTo ? end : HistoryFile.START, this::report);
         }
-    }
-
-    /** Whether the next step shouldn't wait for its time. */
-    boolean isDue() {
-        return stepsDue > 0;
     }
 
     /** Returns how far it has got. */
@@ -122,7 +112,6 @@ public final class Scrubber {
         NavigableSet<Long> covered = damaged.subSet(from, true, to, false);
         covered.forEach(_ -> counts.countRepaired(DamageCounts.Part.HISTORY));
         covered.clear();
-        stepsDue = STEPS_AFTER_REPAIR;
         then.run();
         Runnable waiting = awaitingRepair;
         if (waiting != null && damaged.isEmpty()) {

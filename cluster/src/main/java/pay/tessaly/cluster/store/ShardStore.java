@@ -222,9 +222,6 @@ public final class ShardStore {
             storage.damage().countRepaired(loss);
             loss = null;
         }
-        if (scrubber.isDue()) {
-            scrub();
-        }
         boolean wanted = (wantsCheckpoint && loss == null)
                 || (storage.owner().marksFiles() && file().plain().equals(HistoryChecksums.Plain.ALL));
         if (isCheckpointDue() || (!saving && wanted && loop.random().nextDouble() < WANTED_CHANCE)) {
