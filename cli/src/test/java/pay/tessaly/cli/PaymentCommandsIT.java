@@ -3,11 +3,8 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -218,20 +215,12 @@ class PaymentCommandsIT {
 
     @Test
     void aRunThatHasStartedAndCannotBeFollowedIsUnsettled() throws Exception {
-        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        node.createContext("/", call -> {
-            call.sendResponseHeaders(call.getRequestMethod().equals("PUT") ? 202 : 401, -1);
-            call.close();
-        });
-        node.start();
-        try {
-            Map<String, String> settings =
-                    Map.of("TPAY_URL", "http://127.0.0.1:" + node.getAddress().getPort(), "TPAY_KEY", key);
+        try (StubNode node = new StubNode(
+                call -> StubNode.answer(call, call.getRequestMethod().equals("PUT") ? 202 : 401, "{}"))) {
+            Map<String, String> settings = Map.of("TPAY_URL", node.url().toString(), "TPAY_KEY", key);
             assertThat(Tpay.start(folder, settings, "payout-run", "start", "r", "--currency=USD")
                             .expectExit(3))
                     .contains("the run has started");
-        } finally {
-            node.stop(0);
         }
     }
 
