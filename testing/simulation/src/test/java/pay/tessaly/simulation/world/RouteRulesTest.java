@@ -75,6 +75,7 @@ class RouteRulesTest {
 
     @ParameterizedTest
     @CsvSource(
+            delimiter = '|',
             quoteCharacter = '"',
             value = {"capture", "cancel", "legs/s/capture {'id':'p','amount':1}", "legs/s/cancel"})
     void aLimitedKeyEndsNoLargerHold(String call) {
