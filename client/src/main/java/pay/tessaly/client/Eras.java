@@ -35,15 +35,16 @@ final class Eras {
             return era;
         }
 
-        /** Returns whether the call is to be sent again, in the era that its refusal names. A repeat never is. */
-        boolean follow(Reply refusal) {
-            if (!isNew || !refusal.code().equals("old_era")) {
+        /** Returns whether the call is to be sent again, in the era that its refusal names. A repeat never is, even of this call's own attempt. */
+        boolean follow(Reply refusal, boolean mayBeSaved) {
+            if (!refusal.code().equals("old_era")) {
                 return false;
             }
+            boolean follows = isNew && !mayBeSaved;
             isNew = false;
-            era = refusal.header(HEADER);
-            learn(path, era);
-            return true;
+            era = follows ? refusal.header(HEADER) : era;
+            learn(path, era, refusal.header(HEADER));
+            return follows;
         }
     }
 
@@ -62,8 +63,8 @@ final class Eras {
         return new Call(path, known == null ? latest : known, known == null);
     }
 
-    private synchronized void learn(String path, String era) {
-        latest = era;
+    private synchronized void learn(String path, String era, String present) {
+        latest = present;
         firstSent.replace(path, era);
     }
 }

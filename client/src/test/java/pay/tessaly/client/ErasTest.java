@@ -27,6 +27,16 @@ class ErasTest {
         }
     }
 
+    @Test
+    void aCallThatOutlastsARestoreKeepsItsEra() throws Exception {
+        era = "second";
+        try (var nodes = new ScriptedNodes(1, ScriptedNodes.problem(504, "outcome_unknown"), this::answer);
+                var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
+            assertThatThrownBy(() -> put(client, "old")).hasMessageContaining("old_era");
+            assertThat(put(client, "new").status()).isEqualTo(200);
+        }
+    }
+
     private static Reply put(Connection client, String id) throws Exception {
         return client.send("PUT", "/v1/sellers/s/payouts/" + id, "{}");
     }
