@@ -8,6 +8,6 @@
 
 **Fix.** A call takes up an era only if none of its attempts can have been saved.
 
-**What stays.** A process learns the era from its first refusal. In a restored cluster, a new payment whose attempt fails before then is refused with `old_era`, and needs `inEra`. No money moves wrongly.
+**What stays.** A process learns the era from its first refusal. In a restored cluster, a new payment whose attempt fails before then is refused with `old_era`, and needs `inEra`. No money moves wrongly. Reading `GET /v1/era` before the first payment would end that, and isn't built.
 
-**Test.** `ErasTest.aCallThatOutlastsARestoreKeepsItsEra`.
+**Test.** `ErasTest.aCallThatOutlastsARestoreKeepsItsEra`. `aNewPaymentIsMadeThoughItsFirstAttemptFails` is expected to fail.

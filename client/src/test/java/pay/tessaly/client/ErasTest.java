@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class ErasTest {
@@ -33,6 +34,16 @@ class ErasTest {
         try (var nodes = new ScriptedNodes(1, ScriptedNodes.problem(504, "outcome_unknown"), this::answer);
                 var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
             assertThatThrownBy(() -> put(client, "old")).hasMessageContaining("old_era");
+            assertThat(put(client, "new").status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "java-client-picks-the-wrong-era", withExceptions = TessalyException.class)
+    void aNewPaymentIsMadeThoughItsFirstAttemptFails() throws Exception {
+        era = "second";
+        try (var nodes = new ScriptedNodes(1, ScriptedNodes.problem(503, "unavailable"), this::answer);
+                var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
             assertThat(put(client, "new").status()).isEqualTo(200);
         }
     }
