@@ -13,4 +13,6 @@ shows unknown as unknown. Audit has a column for each filter, and says that a pa
 
 **Cost.** Three more reads for each chargeback on a page.
 
+**Still open,** with no test. A run's totals ignore returns and failed parts. A single payout gets no warning that it overdraws its gateway. Forms accept more than there is to refund or capture. A support key gets no link to another node.
+
 **Test.** `console/test/statements.js`.
