@@ -158,11 +158,15 @@ export class Rig {
     const child = this.#spawn("commands", words, build, { TPAY_URL: alive.join() }, 100_000);
     const [status] = await once(child, "exit");
     this.children.delete(child);
+    this.wasRestored ||= words[0] === "restore";
     if (status !== 0) throw new Error(`tpay ${words.join(" ")} exited ${status}; see commands.log`);
   }
 
   /** Every call claims it, so that no other rule of a restore is hidden behind the era's. */
   era = "";
+
+  /** Until then, a refusal that only a restore brings goes on record like any other. */
+  wasRestored = false;
 
   /** One attempt at any node. @param {string} method @param {string} path @param {unknown} [body] @param {number} [ms] */
   async attempt(method, path, body, ms) {
@@ -170,7 +174,7 @@ export class Rig {
     const send = () =>
       request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms, { "tpay-era": this.era });
     const reply = await send();
-    if (reply.answer.code !== "old_era") return reply;
+    if (!this.wasRestored || reply.answer.code !== "old_era") return reply;
     this.era = reply.answer.detail.split(" ").at(-1);
     return send();
   }

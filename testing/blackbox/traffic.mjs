@@ -118,7 +118,7 @@ export class Traffic {
     const target = (posts[verb] ?? path) + (waitS ? `?wait=${waitS}${until}` : "");
     const send = () => this.rig.attempt(posts[verb] ? "POST" : body ? "PUT" : "GET", target, body, (waitS + 5) * 1000);
     let reply = await send();
-    if (reply.answer.code === "hold_in_doubt") {
+    if (this.rig.wasRestored && reply.answer.code === "hold_in_doubt") {
       // Its cancels were sent again before the resume.
       await this.rig.api("POST", `${path}/confirm`);
       reply = await send();

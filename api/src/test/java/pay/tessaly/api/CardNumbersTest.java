@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CardNumbersTest {
     @ParameterizedTest
@@ -141,6 +142,12 @@ class CardNumbersTest {
             })
     void aCommonCardIsFoundInRarerFormsToo(String text) {
         assertThat(CardNumbers.occursInRarerForm(text)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "ids-taken-for-cards", withExceptions = AssertionError.class)
+    void everyParcelNumberOfTwentyDigitsPasses() {
+        ordinaryNumbersPass("4###################");
     }
 
     private static boolean isRefused(String text) {

@@ -257,7 +257,7 @@ final class Cart {
 
     private void resend(Call call, String target, Consumer<Reply> then) {
         send(call.method, target, call.body.toString(), reply -> {
-            if (reply.text("code").equals("parts_unknown")) {
+            if (reply.text("code").equals("parts_unknown") && order.findValue("funding") != null) {
                 time.count("full refunds sent again by their parts", 1);
                 resendParts(
                         call.reply.body().path("refunds").iterator(),
