@@ -21,5 +21,5 @@ Before that wait, the node that was asked [checks that no group of silent nodes 
 - `TPAY_ADMIN_KEY` needs no lease, so an operator can always look at a node that is cut off.
 
 **What is left.** If the directory has its majority on the smaller side of a partition, the larger side takes it for down,
-and honours a key that is revoked there. The revocation then gets 504. The alternative is to stop all payments whenever the directory is down.
+and [honours a checkout key](bugs/revoked-key-works-on-the-larger-side.md) that is revoked there. The revocation then gets 504. The alternative is to stop all payments whenever the directory is down.
 While a cluster still has nodes of 0.2, which answer no ping and name no version, the lease only proves recent contact.

@@ -14,8 +14,12 @@ A stricter rule would have refused the repeat of an order that 0.3.0 had saved. 
 **What is left.** A bare 16-digit id that begins as a card does can't be told from one, and one in ten is refused. [More fields are checked since](capture-id-stores-card-number.md). [barcode-is-taken-for-a-card](barcode-is-taken-for-a-card.md) later narrowed the rule, and applied it to ids.
 Numbers that 0.3.0 stored stay in the history.
 
-It is **open** for bare numbers of 13, 14 and 19 digits, which barcodes and ids share.
-`OpenAnswersTest.aBareCardOfARareLengthIsRefused` is expected to fail.
+**Bare numbers of 13, 14 and 19 digits** share their lengths with barcodes and ids. In what people type, `BareNumbers` now
+refuses one unless it has a barcode's check digit, or a word before it names it as something else. In `metadata`, only
+names such as `note` and `card` count as typed. We first meant to refuse them everywhere, but that would turn away about
+one order in a hundred of a shop whose ids are random 63-bit numbers.
+
+One such card in ten has a barcode's check digit by chance. It is the very text of a barcode, which must pass, so no rule can refuse it.
 
 **Cost.** A value such as `order-4000123412341234`, with a dash, may be refused where it passed before.
 

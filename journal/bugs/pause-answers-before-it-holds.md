@@ -13,6 +13,9 @@ on the settings has ended and most nodes are silent, and the pause waits 3.5 s i
 Answering 504 then was rejected, since operators pause during a shard's outage.
 `AdminOutagesTest.aPauseHoldsAtAShardThatIsCutOffWithMostOfItsReplicas` shows it.
 
+**On the smaller side** of a partition, a pause gets 504 and names the nodes that go on. They
+[can't be stopped from there](revoked-key-works-on-the-larger-side.md). `AdminOutagesTest.aPauseOnTheSmallerSideIsNotConfirmed` shows it.
+
 **Cost.** A pause takes a ping longer, and 1.2 s while a node is dead.
 
 **Test.** `LateCopiesTest.aPauseHoldsEverywhereOnceItIsAnswered`.

@@ -7,13 +7,24 @@ key that was revoked. The revocation got 504 and named those nodes.
 
 **Cause.** Most nodes together may [renew the lease on the keys](../settings-lease.md).
 
-**Fix.** A stored key now needs the directory's own word for all but the calls of the scope `checkout`, and for all but
-reading the cluster's state.
+**Fix.** A stored key works only at a node that hears from the directory, or from most of the nodes that host it. The
+directory commits nothing without those, so payouts go on while it merely has no leader. Keys of the scope `checkout` are
+exempt, and so is reading the cluster's state. The first fix exempted that scope's calls instead, which let a revoked
+support key make refunds.
 
-**Open** for those calls. The larger side sees just what it would if the directory had died, and checkouts must then go
-on. So one of those two promises has to give way.
+**Open** for checkout keys, since no fix keeps the promise that payments go on while the directory is down. A node on the
+larger side gets the same packets whether the directory's nodes are dead or cut off. In the first case it must take the
+key, so it does in the second.
 
-**Cost.** While the directory is down, payouts and other calls get 503 unless they use `TPAY_ADMIN_KEY`. Runs and
-schedules go on.
+| Option | Why not |
+| --- | --- |
+| Refuse checkout keys too, or let their calls wait | It is one condition in `Api`. Three dead nodes would then stop every sale of a cluster of a thousand |
+| Refuse the revocation on the smaller side | The key would work on both sides, and also after the partition |
 
-**Test.** `AdminOutagesTest.aKeyThatTheSmallerSideRevokesStopsOnTheLarger`. `soDoesOneForCheckouts` is expected to fail.
+So the revocation is saved, gets 504 and names the nodes, and nobody is told that the key has stopped.
+
+**Cost.** While most of the directory's nodes are out of reach, other stored keys get 503. By the same argument, a finance
+key can't have both. `TPAY_ADMIN_KEY` works, and runs and schedules go on.
+
+**Test.** `AdminOutagesTest.aKeyThatTheSmallerSideRevokesStopsOnTheLarger`, `andMakesNoRefundThere` and
+`payoutsGoOnWhileTheDirectoryHasItsNodesButNoLeader`. `soDoesOneForCheckouts` is expected to fail.

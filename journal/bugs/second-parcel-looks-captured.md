@@ -9,11 +9,18 @@
 **Fix.** A capture takes an `id`, and a call is a repeat only if that agrees too. A named capture and an unnamed one never match. The id goes to the gateway with the terms, so a restored cluster
 books the capture under it, and the resent call matches. Letting an unnamed capture match any name would have spared that, and left the bug for whoever starts to send ids.
 
-**Cost.** The id is optional, because programs for 0.4 send none. For those, two equal calls are still one. A named capture gets 503 until every node runs 0.5.
+**Cost.** The id is optional, because programs for 0.4 send none.  A named capture gets 503 until every node runs 0.5.
 
-**Open** for captures without an id. Two equal calls are the same bytes as a call and its repeat, so the node must
-refuse the first or mistake one for the other. We built the refusal, only for half the leg or less. It refused the
-example in the command's help, the console, the load generator and two simulated marketplaces, so it would break working
-programs, and was taken out. `TextRulesTest.twoEqualParcelsWithoutNamesAreNotBothConfirmed` is expected to fail.
+**Without an id,** two equal calls are the same bytes as a call and its repeat, so one of the two must be refused.
 
-**Test.** `PerLegTest.aSecondCallChangesNothing`, `RestoredHoldsTest`, and the `legs` suite. Planted: `second-parcel-is-a-repeat`.
+| Option | Outcome |
+| --- | --- |
+| Refuse the first, for half the leg or less | Built, and taken out. It refused the example in the command's help, the console, the load generator and two simulated marketplaces, with no fault at all |
+| Mark the second answer as a repeat | Not built. A program that doesn't read the mark still ships unpaid |
+| Refuse the second, if the leg has room for both | Chosen. "The leg has its one capture" is true in both histories |
+
+The leg keeps a number that stands for the request. It comes from `Tpay-Request-Id`, so the retries of the Java client and
+the commands still get 200. So does any repeat of a capture from before 0.6, or of one that a restore found at the gateway.
+The price is that any other true repeat of such a capture gets 409, whose text says that the first is saved.
+
+**Test.** `TextRulesTest.twoEqualParcelsWithoutNamesAreNotBothConfirmed`, `LateCopiesTest.aCaptureWithoutAnIdIsARepeatOnlyIfItCanBeNoSecondParcel`, `PerLegTest.aSecondCallChangesNothing`, `RestoredHoldsTest`, and the `legs` suite. Planted: `second-parcel-is-a-repeat`.

@@ -6,6 +6,8 @@
 
 **Fix.** `Router.await` makes each copy's query for the time that is left. A timer in the request would have ended the wait on time too, but with the old state.
 
-**Left.** While a shard has no leader at all, a wait still ends up to 4 s late, with the last state that it knew.
+**With no leader at all,** a wait still ended up to 4 s late. The router now gives it up 0.9 s after its end. It shows the
+last state that a leader gave it, since nobody can vouch for a later one. The cost is that a leader which is that late
+with its answer isn't waited for either.
 
-**Test.** `LeaderChangeTest` hands over at ten moments of the wait. Without the fix nine were late, and the last two answered `pending` after 9.1 s.
+**Test.** `aWaitEndsOnTimeThoughItsShardHasLostItsLeader`. `LeaderChangeTest` hands over at ten moments of the wait. Without the fix nine were late, and the last two answered `pending` after 9.1 s.

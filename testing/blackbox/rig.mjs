@@ -171,8 +171,10 @@ export class Rig {
   /** One attempt at any node. @param {string} method @param {string} path @param {unknown} [body] @param {number} [ms] */
   async attempt(method, path, body, ms) {
     const name = this.names()[randomInt(this.nodes.size)] ?? "";
+    // Its shops ship one parcel of each leg, and give it no id, which release 0.4 would refuse.
+    const parcel = path.includes("/legs/") && { "tpay-request-id": "parcel" };
     const send = () =>
-      request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms, { "tpay-era": this.era });
+      request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms, { "tpay-era": this.era, ...parcel });
     const reply = await send();
     if (!this.wasRestored || reply.answer.code !== "old_era") return reply;
     this.era = reply.answer.detail.split(" ").at(-1);

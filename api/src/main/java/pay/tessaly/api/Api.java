@@ -69,7 +69,7 @@ public final class Api {
             if (!scope.allows(route)) {
                 throw new Problem(403, "forbidden", "a key with the scope " + scope.label() + " can't make this call");
             }
-            if (!Scope.CHECKOUT.allows(route)
+            if (scope != Scope.CHECKOUT
                     && !route.has(Route.Trait.NEEDS_NO_DIRECTORY)
                     && !ApiKey.ROOT.equals(exchange.key())
                     && !exchange.hearsFromDirectory()) {

@@ -13,10 +13,30 @@ import pay.tessaly.money.statement.LedgerQuery;
  * Callers put it among the {@link RulesForNew}, or otherwise skip it for what is saved already.
  */
 public record CardCheck(Exchange exchange) {
+    /** For an id or a name. */
     public void text(String field, String text) {
-        if (CardNumbers.occursIn(text) || (isStrict() && CardNumbers.occursInRarerForm(text))) {
+        check(field, text, BareNumbers.WITH_EXPIRY);
+    }
+
+    /** For what people type, such as a reason. */
+    public void note(String field, String text) {
+        check(field, text, BareNumbers.values());
+    }
+
+    /** For a value whose field says what it is, such as a parcel's number. */
+    public void named(String field, String text) {
+        check(field, text);
+    }
+
+    private void check(String field, String text, BareNumbers... bare) {
+        if (CardNumbers.occursIn(text) || (isStrict() && CardNumbers.occursInRarerForm(text, bare))) {
             throw refusal(field);
         }
+    }
+
+    /** Whether a command with this name must first find it saved. The log keeps even a command that is turned down. */
+    public static boolean isSuspect(String name) {
+        return CardNumbers.occursIn(name);
     }
 
     public void token(String field, String token) {
@@ -61,7 +81,7 @@ public record CardCheck(Exchange exchange) {
                 });
     }
 
-    private boolean isStrict() {
+    public boolean isStrict() {
         return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6);
     }
 

@@ -1,6 +1,6 @@
 package pay.tessaly.api;
 
-import java.util.Objects;
+import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -21,7 +21,7 @@ final class CardNumbers {
             IntStream.range(0, 128).map(CardNumbers::sortOf).toArray();
 
     /** Mastercard's range from 23 to 27 is also that of numbers which begin with a date. */
-    private static final Pattern COMMON = Pattern.compile("3[47][0-9]{13}|(?=[0-9]{16}$)(?!2[3-7](0[1-9]|1[0-2])[0-3])"
+    static final Pattern COMMON = Pattern.compile("3[47][0-9]{13}|(?=[0-9]{16}$)(?!2[3-7](0[1-9]|1[0-2])[0-3])"
             + "(4|5[1-5]|220[0-4]|22[2-9]|2[3-6]|27[0-2]|35[2-8]|6011|62|64[4-9]|65)[0-9]+");
 
     private static final Pattern ANY_SCHEME =
@@ -45,7 +45,7 @@ final class CardNumbers {
             Pattern.compile("(3[47][0-9]{13}|[0-9]{16})(?:(?:0[1-9]|1[0-2])[0-9]{0,8})?");
 
     // These two match the end of what comes before a number.
-    private static final Pattern NAMES_A_CARD = Pattern.compile(
+    static final Pattern NAMES_A_CARD = Pattern.compile(
             "(?i)(?<![a-z0-9])(card|cc|pan|visa|mastercard|mc|amex|ax|diners|discover|jcb|maestro|unionpay)"
                     + "([ _-]?(number|num|no|nr))?[^\\p{L}0-9_]{0,4}$");
     private static final Pattern BEGINS_AN_ID_OR_FRACTION =
@@ -55,26 +55,31 @@ final class CardNumbers {
     private static final Pattern SPACE =
             Pattern.compile("(\\p{Pd}?([\\s\\p{Z}\\p{Cf}]|%2\\p{XDigit}|%3[ABDabd]|\\\\[nrt]))++\\p{Pd}?");
 
-    /** A whole run of digits in three or more groups with one kind of mark, or a number and its expiry with nothing between. */
-    private static final Pattern RARER_FORM = Pattern.compile("(?<![\\w.+-]|[0-9][ ,/])(?:"
-            + "(?<groups>[0-9]{4}(?<mark>[,/])(?:[0-9]{6}\\k<mark>[0-9]{5}|[0-9]{4}(?:\\k<mark>[0-9]{4}){2})"
-            + "|[0-9](?:[ -][0-9]){14,15}|[0-9]{2}(?: [0-9]{2}){7}|[0-9]{3}(?: [0-9]{3}){4}(?: [0-9])?"
-            + "|[0-9]{4}(?: ?[0-9]{4}){3})"
-            + "|(?<dated>3[47][0-9]{13}|[0-9]{16})(?:0[1-9]|1[0-2])[23][0-9](?:[0-9]{3,4})?"
-            + ")(?!\\w|[ .,/-][0-9]{3})");
+    /** A whole run of digits in three or more groups with one kind of mark. */
+    private static final Pattern RARER_GROUPS =
+            Pattern.compile(alone("[0-9]{4}(?<mark>[,/])(?:[0-9]{6}\\k<mark>[0-9]{5}|[0-9]{4}(?:\\k<mark>[0-9]{4}){2})"
+                    + "|[0-9](?:[ -][0-9]){14,15}|[0-9]{2}(?: [0-9]{2}){7}|[0-9]{3}(?: [0-9]{3}){4}(?: [0-9])?"
+                    + "|[0-9]{4}(?: ?[0-9]{4}){3}"));
 
     private CardNumbers() {}
 
-    /** Release 0.5 found these only after a word such as "card". */
-    static boolean occursInRarerForm(String written) {
+    /** The pattern, where it is no part of a word or of a longer number. */
+    static String alone(String digits) {
+        return "(?<![\\w.+-]|[0-9][ ,/])(?:" + digits + ")(?!\\w|[ .,/-][0-9]{3})";
+    }
+
+    /**
+     * Release 0.5 found these only after a word such as "card".
+     *
+     * @param bare those that count in this place too
+     */
+    static boolean occursInRarerForm(String written, BareNumbers... bare) {
         if (written.length() < MIN_DIGITS || !hasEnoughDigits(written)) {
             return false;
         }
-        return RARER_FORM
-                .matcher(plain(written))
-                .results()
-                .anyMatch(
-                        form -> isCard(Objects.requireNonNullElse(form.group("groups"), form.group("dated")), COMMON));
+        String text = plain(written);
+        return RARER_GROUPS.matcher(text).results().anyMatch(form -> isCard(form.group(), COMMON))
+                || Arrays.stream(bare).anyMatch(each -> each.occurIn(text));
     }
 
     /** Only where a token belongs, since barcodes have 13 digits too. */
@@ -189,7 +194,7 @@ final class CardNumbers {
         return plain.toString();
     }
 
-    private static boolean isCard(String number, Pattern issued) {
+    static boolean isCard(String number, Pattern issued) {
         String digits = number.replaceAll("[^0-9]", "");
         return passesLuhn(digits) && issued.matcher(digits).matches();
     }

@@ -1,6 +1,5 @@
 package pay.tessaly.api;
 
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -8,14 +7,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
-import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
-import pay.tessaly.http.Request;
 import pay.tessaly.money.part.AuditLog.Dated;
 import pay.tessaly.money.saga.Act;
 
@@ -27,7 +23,7 @@ import pay.tessaly.money.saga.Act;
  * @param step tells apart the changes that one request makes to the same settings
  */
 public record DirectoryWrites(Exchange exchange, @Nullable String subject, String step) {
-    private static final String REQUEST_ID = "tpay-request-id";
+
     private static final long POLL_MS = 5;
     private static final int MAX_POLLS = 200;
     private static final int MAX_REVISIONS = 20;
@@ -61,7 +57,7 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
      * @param changes may throw a refusal
      */
     public void revise(String prefix, Function<Placement, Map<String, String>> changes, Runnable then) {
-        revise(idFor(step.isEmpty() ? prefix : step), prefix, changes, MAX_REVISIONS, then);
+        revise(exchange.identity(step.isEmpty() ? prefix : step), prefix, changes, MAX_REVISIONS, then);
     }
 
     private void revise(
@@ -104,7 +100,7 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
     }
 
     public void setState(String node, Member.State state, Runnable then) {
-        long id = idFor(node);
+        long id = exchange.identity(node);
         Dated act = act(id);
         Map<String, String> named = act == null ? Map.of() : Map.of(act.id(), SettingActs.valueOf(act));
         exchange.commit(
@@ -118,18 +114,6 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
                     }
                     then.run();
                 });
-    }
-
-    /** All of the request counts, so a caller who uses one id for two requests loses neither. */
-    private long idFor(String setting) {
-        Request request = exchange.request();
-        String given = request.headers().get(REQUEST_ID);
-        if (given == null) {
-            return exchange.reactor().loop().random().nextLong();
-        }
-        Encoder all = new Encoder().text(given).text(request.method()).text(request.target());
-        all.bytes(request.body()).text(setting);
-        return ByteBuffer.wrap(Sha256.newDigest().digest(all.toBytes())).getLong();
     }
 
     private void write(DirectoryCommand.Revise command, Consumer<Decoder> then) {

@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,9 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.directory.SettingsReach;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.Placement;
@@ -135,6 +138,23 @@ public final class Exchange {
     /** Never reused. It is {@code admin} for {@code TPAY_ADMIN_KEY}, and empty if no key was checked. */
     public String keyName() {
         return key == null ? "" : key.name();
+    }
+
+    /**
+     * A number that all copies of this request share if they have a {@code Tpay-Request-Id}, and that no other request has. All of
+     * the request but its wait counts, so a caller who uses one id for two requests loses neither.
+     */
+    public long identity(String purpose) {
+        String given = request.headers().get("tpay-request-id");
+        if (given == null) {
+            return reactor.loop().random().nextLong();
+        }
+        Encoder all = new Encoder()
+                .text(given)
+                .text(request.method())
+                .text(request.target().replaceFirst("\\?wait=.*", ""));
+        all.bytes(request.body()).text(purpose);
+        return ByteBuffer.wrap(Sha256.newDigest().digest(all.toBytes())).getLong();
     }
 
     public boolean isRead() {
@@ -265,8 +285,7 @@ public final class Exchange {
 
     /** Stricter than {@link #hasCurrentSettings}, for which most nodes may vouch while the directory decides without them. */
     boolean hearsFromDirectory() {
-        SettingsLease lease = reactor.view().settings();
-        return lease.isConfirmedAfter(startedMs - lease.confirmationMs());
+        return reactor.view().settings().reachesDirectory(startedMs);
     }
 
     /** Goes on when a change that has just committed holds at every node, even at one that hasn't heard of it. */

@@ -103,6 +103,12 @@ public final class Problem extends RuntimeException {
                         409,
                         "leg_already_captured",
                         "the leg has its one capture, which can't be changed or added to; refund it instead");
+            case REPEAT_OR_SECOND_PARCEL ->
+                new Problem(
+                        409,
+                        "leg_already_captured",
+                        "the leg has its one capture, for this very amount. If you are repeating that call, it is saved, so read the checkout."
+                                + " A second parcel can't be charged. Give each capture an id");
             case LEG_ALREADY_CANCELED ->
                 new Problem(409, "leg_already_canceled", "the leg was canceled, or its hold has expired");
             case EXCEEDS_LEG ->

@@ -10,10 +10,12 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -141,7 +143,7 @@ class CardNumbersTest {
                 "4242 4242 42424242"
             })
     void aCommonCardIsFoundInRarerFormsToo(String text) {
-        assertThat(CardNumbers.occursInRarerForm(text)).isTrue();
+        assertThat(CardNumbers.occursInRarerForm(text, BareNumbers.WITH_EXPIRY)).isTrue();
     }
 
     @Test
@@ -150,8 +152,25 @@ class CardNumbersTest {
         ordinaryNumbersPass("4###################");
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 13", "30, 14", "36, 14", "4, 20", "51, 20"})
+    void everyBarcodePassesEvenInANote(String start, int length) {
+        Random random = new Random(1);
+        assertThat(Stream.generate(() -> barcode(start, length, random)).limit(50_000))
+                .noneMatch(code -> isRefused(code) || CardNumbers.occursInRarerForm(code, BareNumbers.values()));
+    }
+
+    private static String barcode(String start, int length, Random random) {
+        StringBuilder code = new StringBuilder(start);
+        random.ints(length - start.length() - 1L, 0, 10).forEach(code::append);
+        int sum = IntStream.range(0, length - 1)
+                .map(at -> (code.charAt(at) - '0') * ((length - at) % 2 == 0 ? 3 : 1))
+                .sum();
+        return code.append(Math.floorMod(-sum, 10)).toString();
+    }
+
     private static boolean isRefused(String text) {
-        return CardNumbers.occursIn(text) || CardNumbers.occursInRarerForm(text);
+        return CardNumbers.occursIn(text) || CardNumbers.occursInRarerForm(text, BareNumbers.WITH_EXPIRY);
     }
 
     @Test
@@ -227,6 +246,7 @@ class CardNumbersTest {
                 "50###########",
                 "parcel 30############ lost",
                 "36############",
+                "parcel 4###################",
                 "4##################",
                 "5#################",
                 "4#################9#",

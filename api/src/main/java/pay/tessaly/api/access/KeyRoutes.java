@@ -126,6 +126,9 @@ public final class KeyRoutes {
         if (name.equals(ApiKey.ROOT.name())) {
             throw Problem.invalid("name", "is TPAY_ADMIN_KEY; restart the nodes with another to replace it");
         }
+        if (CardCheck.isSuspect(name)) {
+            var _ = find(exchange, name);
+        }
         // Only the directory can say that there is no such key: another node may just have made it.
         String prefix = ApiKey.prefixOf(name);
         Function<Placement, Map<String, String>> revocation = placement ->

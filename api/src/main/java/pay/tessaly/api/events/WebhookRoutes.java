@@ -145,6 +145,9 @@ public record WebhookRoutes(Seal seal) {
 
     private static void remove(Exchange exchange) {
         String id = exchange.id(3, "id");
+        if (CardCheck.isSuspect(id)) {
+            var _ = find(exchange, id);
+        }
         exchange.configure(
                 Webhook.settingName(id), "", () -> exchange.json(200, json -> json.writeStringProperty("id", id)));
     }

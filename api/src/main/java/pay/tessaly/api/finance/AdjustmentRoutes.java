@@ -107,7 +107,11 @@ public final class AdjustmentRoutes {
 
     private static void claimTax(Exchange exchange, Entry entry) {
 
-        new TaxWithdrawal(exchange, entry.currency(), reading -> new FinanceCommand.ClaimTax(entry, reading))
+        new TaxWithdrawal(
+                        exchange,
+                        entry.currency(),
+                        entry.split().amount(),
+                        reading -> new FinanceCommand.ClaimTax(entry, reading))
                 .ask(answer -> {
                     Verdict verdict = TaxWithdrawal.verdict(answer);
                     if (verdict == Verdict.OK) {

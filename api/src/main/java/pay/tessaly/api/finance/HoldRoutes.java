@@ -53,7 +53,13 @@ public record HoldRoutes(boolean forAll) {
         Origin origin = Origin.by(Requesters.of(exchange))
                 .readableAt(exchange.placement().featureLevel());
         var release = new FinanceCommand.ReleaseHold(seller(exchange), id(exchange), origin);
-        RestoreHolds.requireBooked(exchange, release.seller(), release.id(), () -> write(exchange, release));
+        Ledgers.screenNames(
+                exchange,
+                shard(exchange),
+                Subject.HOLD.of(release.seller(), release.id()),
+                List.of(release.seller(), release.id()),
+                () -> RestoreHolds.requireBooked(
+                        exchange, release.seller(), release.id(), () -> write(exchange, release)));
     }
 
     private void write(Exchange exchange, FinanceCommand command) {

@@ -52,6 +52,15 @@ final class Ledgers {
         exchange.write(shard, Requesters.sign(exchange, new LedgerCommand.OfFinance(command)), then);
     }
 
+    /** Goes on at once, unless one of the names {@linkplain CardCheck#isSuspect must be found first}. */
+    static void screenNames(Exchange exchange, Shard shard, FinanceQuery find, List<String> names, Runnable then) {
+        if (names.stream().anyMatch(CardCheck::isSuspect)) {
+            ask(exchange, shard, find, _ -> then.run());
+        } else {
+            then.run();
+        }
+    }
+
     static void askHome(Exchange exchange, FinanceQuery query, Consumer<Decoder> then) {
         ask(exchange, home(exchange), query, then);
     }
@@ -89,7 +98,7 @@ final class Ledgers {
                 ofSeller -> new RulesForNew(exchange, shard, new Query.OfFinance(subject.of(seller, id)))
                         .check(
                                 () -> {
-                                    cards.text("reason", reason);
+                                    cards.note("reason", reason);
                                     cards.newlyChecked("id", id);
                                     ofSeller.run();
                                 },

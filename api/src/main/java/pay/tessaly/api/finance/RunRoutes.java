@@ -74,7 +74,13 @@ public final class RunRoutes {
     }
 
     private static void cancel(Exchange exchange) {
-        write(exchange, new FinanceCommand.CancelRun(exchange.id(3, "id")));
+        String id = exchange.id(3, "id");
+        Ledgers.screenNames(
+                exchange,
+                Ledgers.home(exchange),
+                Subject.RUN.of(id),
+                List.of(id),
+                () -> write(exchange, new FinanceCommand.CancelRun(id)));
     }
 
     /** The answer has no progress yet: reading that could fail, and the write has succeeded. */
@@ -183,7 +189,13 @@ public final class RunRoutes {
     }
 
     private static void stopSchedule(Exchange exchange) {
-        writeSchedule(exchange, new FinanceCommand.StopSchedule(exchange.id(3, "id")));
+        String id = exchange.id(3, "id");
+        Ledgers.screenNames(
+                exchange,
+                Ledgers.home(exchange),
+                Subject.SCHEDULE.of(id),
+                List.of(id),
+                () -> writeSchedule(exchange, new FinanceCommand.StopSchedule(id)));
     }
 
     private static void writeSchedule(Exchange exchange, FinanceCommand command) {

@@ -48,7 +48,7 @@ public final class TaxRoutes {
 
     private static void remit(Exchange exchange, String id, String currency, long amount) {
         RecoveryStage stage = RecoveryStage.of(exchange.placement());
-        new TaxWithdrawal(exchange, currency, reading -> {
+        new TaxWithdrawal(exchange, currency, amount, reading -> {
                     // Only finance knows what the lost cluster remitted. Until the resume its word counts, and until
                     // the finish
                     // no failure is saved.

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
@@ -17,7 +18,8 @@ import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Verdict;
 
 /** Asks the home shard for some of the {@link HeldTax}, with a fresh reading for as long as it wants one. */
-record TaxWithdrawal(Exchange exchange, String currency, Function<HeldTax.Reading, FinanceCommand> command) {
+record TaxWithdrawal(
+        Exchange exchange, String currency, long amount, Function<HeldTax.Reading, FinanceCommand> command) {
     private static final long AGAIN_MS = 40;
     private static final long LIMIT_MS = 3000;
 
@@ -27,20 +29,24 @@ record TaxWithdrawal(Exchange exchange, String currency, Function<HeldTax.Readin
     }
 
     private void ask(long endMs, Consumer<Answer> then) {
-        readDelivered(delivered -> readCollected(collected -> exchange.commit(
-                Ledgers.home(exchange).id(),
-                Requesters.sign(
-                        exchange,
-                        new LedgerCommand.OfFinance(command.apply(new HeldTax.Reading(collected, delivered)))),
-                ok -> verdict(ok) != Verdict.OK,
-                answer -> {
-                    if (verdict(answer) == Verdict.READ_AGAIN
-                            && exchange.reactor().loop().nowMs() < endMs) {
-                        exchange.reactor().loop().schedule(AGAIN_MS, () -> exchange.run(() -> ask(endMs, then)));
-                    } else {
-                        then.accept(answer);
-                    }
-                })));
+        readDelivered(delivered -> readCollected(
+                endMs,
+                collected -> exchange.commit(
+                        Ledgers.home(exchange).id(),
+                        Requesters.sign(
+                                exchange,
+                                new LedgerCommand.OfFinance(command.apply(new HeldTax.Reading(collected, delivered)))),
+                        ok -> verdict(ok) != Verdict.OK,
+                        answer -> {
+                            if (verdict(answer) == Verdict.READ_AGAIN
+                                    && exchange.reactor().loop().nowMs() < endMs) {
+                                exchange.reactor()
+                                        .loop()
+                                        .schedule(AGAIN_MS, () -> exchange.run(() -> ask(endMs, then)));
+                            } else {
+                                then.accept(answer);
+                            }
+                        })));
     }
 
     static Verdict verdict(Answer answer) {
@@ -55,8 +61,17 @@ record TaxWithdrawal(Exchange exchange, String currency, Function<HeldTax.Readin
         }
     }
 
-    private void readCollected(Consumer<BigInteger> then) {
-        readTotals(earlier -> readTotals(later -> then.accept(HeldTax.collected(earlier, later))));
+    /** A failure is saved for good, so none may rest on a reading that only might be too low. */
+    private void readCollected(long endMs, Consumer<BigInteger> then) {
+        readTotals(earlier -> readTotals(later -> {
+            if (!HeldTax.leavesOpen(earlier, later, amount)) {
+                then.accept(HeldTax.collected(earlier, later));
+            } else if (exchange.reactor().loop().nowMs() < endMs) {
+                readCollected(endMs, then);
+            } else {
+                throw Problem.unavailable("the tax that is held keeps changing around this amount; send it again");
+            }
+        }));
     }
 
     private void readTotals(Consumer<Totals> then) {

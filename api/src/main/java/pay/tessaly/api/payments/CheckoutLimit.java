@@ -2,30 +2,42 @@ package pay.tessaly.api.payments;
 
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.KeyLimits;
+import pay.tessaly.api.Problem;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.journal.Party;
+import pay.tessaly.money.saga.Verdict;
 
-/** Holds a call about a checkout against its key's {@code max_amount}. Only the checkout has the currency, so a key with a limit costs a read. */
+/**
+ * Holds a call against its checkout before any command is sent: its amount against the key's {@code max_amount}, and any name that
+ * {@linkplain CardCheck#isSuspect looks like a card number} against those that are saved. Either costs a read.
+ */
 final class CheckoutLimit {
     private CheckoutLimit() {}
 
-    static void check(Exchange exchange, ToLongFunction<Checkout> amount, Runnable then) {
+    /** @param party the leg that the call names, or empty */
+    static void check(Exchange exchange, String party, ToLongFunction<Checkout> amount, Runnable then) {
         KeyLimits limits = exchange.key().limits();
-        if (!limits.hasMaxAmounts()) {
+        String id = exchange.target().segment(3);
+        boolean doubtsParty = CardCheck.isSuspect(Party.nameOf(party));
+        if (!limits.hasMaxAmounts() && !doubtsParty && !CardCheck.isSuspect(id)) {
             then.run();
             return;
         }
-        String id = exchange.target().segment(3);
-        exchange.read(
-                exchange.placement().owner(ShardKinds.CHECKOUT, id), new Query.Find(id, Query.Until.NOW, 0), saved -> {
-                    Checkout checkout = Checkout.read(id, saved);
-                    limits.require(checkout.order().currency(), amount.applyAsLong(checkout));
-                    then.run();
-                });
+        Query.Until until = RecoveryStage.of(exchange.placement()).hasResumed() ? Query.Until.NOW : Query.Until.KNOWN;
+        exchange.read(exchange.placement().owner(ShardKinds.CHECKOUT, id), new Query.Find(id, until, 0), saved -> {
+            Checkout checkout = Checkout.read(id, saved);
+            if (doubtsParty && legOf(checkout, party) == 0) {
+                throw Problem.of(Verdict.SELLER_NOT_IN_CHECKOUT);
+            }
+            limits.require(checkout.order().currency(), amount.applyAsLong(checkout));
+            then.run();
+        });
     }
 
     /**

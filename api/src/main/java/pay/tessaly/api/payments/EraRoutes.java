@@ -28,7 +28,6 @@ public final class EraRoutes {
     }
 
     private static void confirm(Exchange exchange) {
-        PaymentRoutes.checkout(exchange)
-                .write(new RestorationCommand.Confirm(exchange.target().segment(3)));
+        PaymentRoutes.tell(exchange, RestorationCommand.Confirm::new);
     }
 }

@@ -74,6 +74,7 @@ public final class FullRefundCall {
                                 note, FullRefund.Shown.read(saved).refund().note()),
                         rulesIfUntraced -> CheckoutLimit.check(
                                 exchange,
+                                seller,
                                 found -> CheckoutLimit.mostOf(found, seller),
                                 () -> resent.ifNeeded(exchange, rulesIfUntraced)
                                         .write(

@@ -11,6 +11,7 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Scope;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -39,17 +40,22 @@ public final class LegRoutes {
         if (!call.admit()) {
             return;
         }
-        LegTerms terms = exchange.request().body().length == 0 ? LegTerms.WHOLE : terms(exchange.body(TERMS));
+        LegTerms terms = exchange.request().body().length == 0 ? LegTerms.WHOLE : terms(exchange);
         String id = exchange.target().segment(3);
         Shard shard = exchange.placement().owner(ShardKinds.CHECKOUT, id);
         var find = new Query.Find(id, Query.Until.NOW, 0);
         var capture = new CheckoutCommand.CaptureLeg(id, seller, terms);
+        CardCheck cards = new CardCheck(exchange);
         Runnable save = () -> new RulesForNew(exchange, shard, find)
                 .check(
-                        () -> new CardCheck(exchange).newlyChecked("id", terms.id()),
+                        () -> {
+                            if (cards.isStrict()) {
+                                cards.named("id", terms.id());
+                            }
+                        },
                         saved -> hasCapture(Checkout.read(id, saved), terms.id()),
                         () -> call.write(capture));
-        CheckoutLimit.check(exchange, checkout -> CheckoutLimit.legOf(checkout, seller), save);
+        CheckoutLimit.check(exchange, seller, checkout -> CheckoutLimit.legOf(checkout, seller), save);
     }
 
     private static boolean hasCapture(Checkout checkout, String id) {
@@ -58,12 +64,17 @@ public final class LegRoutes {
                 && IntStream.range(0, checkout.order().legCount()).anyMatch(leg -> id.equals(legs.captureId(leg)));
     }
 
-    private static LegTerms terms(Fields body) {
+    private static LegTerms terms(Exchange exchange) {
+        Fields body = exchange.body(TERMS);
+        boolean mayBeOneOfTwo = body.has("amount")
+                && !body.has("id")
+                && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6);
         return new LegTerms(
                 body.whole("amount", 1, Split.MAX_AMOUNT, LegTerms.UNSET),
                 body.whole("fee", 0, Split.MAX_AMOUNT, LegTerms.UNSET),
                 body.whole("tax", 0, Split.MAX_AMOUNT, LegTerms.UNSET),
-                body.has("id") ? body.id("id") : "");
+                body.has("id") ? body.id("id") : "",
+                mayBeOneOfTwo ? exchange.identity("capture") >>> 1 : 0);
     }
 
     private static void cancel(Exchange exchange) {
@@ -71,6 +82,7 @@ public final class LegRoutes {
         SagaCall<Checkout> call = about(exchange, seller);
         CheckoutLimit.check(
                 exchange,
+                seller,
                 checkout -> CheckoutLimit.legOf(checkout, seller),
                 () -> call.write(new CheckoutCommand.CancelLeg(exchange.target().segment(3), seller)));
     }

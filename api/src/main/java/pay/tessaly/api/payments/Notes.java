@@ -3,6 +3,7 @@ package pay.tessaly.api.payments;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
+import java.util.regex.Pattern;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -16,6 +17,10 @@ import pay.tessaly.money.checkout.RefundNote;
 /** Reads what a client writes on an order or a refund. It is kept for ever, so it is bounded. */
 final class Notes {
     private static final int MAX_TEXT_CHARS = 500;
+
+    /** The names in metadata that don't say that a number under them is something else than a card's. */
+    private static final Pattern MAY_BE_TYPED = Pattern.compile(
+            "(?i)note|comment|memo|message|reason|remark|description|text|^(cc|pan|card)([_.-]?(number|num|no))?$");
 
     private Notes() {}
 
@@ -42,12 +47,16 @@ final class Notes {
     static void requireNoCardNumber(Metadata metadata, CardCheck cards) {
         metadata.forEach((name, value) -> {
             cards.text("metadata", name);
-            cards.text("metadata." + name, value);
+            if (MAY_BE_TYPED.matcher(name).find()) {
+                cards.note("metadata." + name, value);
+            } else {
+                cards.named("metadata." + name, value);
+            }
         });
     }
 
     static void requireNoCardNumber(RefundNote note, CardCheck cards) {
-        cards.text("refund_reason", note.reason());
+        cards.note("refund_reason", note.reason());
         requireNoCardNumber(note.metadata(), cards);
     }
 

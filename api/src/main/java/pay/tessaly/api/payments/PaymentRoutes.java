@@ -2,6 +2,7 @@ package pay.tessaly.api.payments;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
@@ -33,6 +34,7 @@ import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Saga;
@@ -79,9 +81,7 @@ public final class PaymentRoutes {
                                 "POST",
                                 CHECKOUT + "/resume",
                                 Access.CHECKOUT,
-                                exchange -> checkout(exchange)
-                                        .write(new CheckoutCommand.Resume(
-                                                exchange.target().segment(3))))
+                                exchange -> tell(exchange, CheckoutCommand.Resume::new))
                         .that(Trait.MOVES_NO_MONEY),
                 new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent))
                         .alsoFor(Scope.SUPPORT)
@@ -166,6 +166,16 @@ public final class PaymentRoutes {
                 .withDeferrals(PayableFields.of(legs));
     }
 
+    /** For a command that moves no money, and has only the checkout's id. */
+    static void tell(Exchange exchange, Function<String, Command> command) {
+        SagaCall<Checkout> call = checkout(exchange);
+        CheckoutLimit.check(
+                exchange,
+                "",
+                _ -> 0,
+                () -> call.write(command.apply(exchange.target().segment(3))));
+    }
+
     private static void signal(Exchange exchange, CheckoutCommand.Action action) {
         SagaCall<Checkout> call = checkout(exchange);
         if (action == CheckoutCommand.Action.CAPTURE && !call.admit()) {
@@ -173,6 +183,7 @@ public final class PaymentRoutes {
         }
         CheckoutLimit.check(
                 exchange,
+                "",
                 checkout -> checkout.order().grossTotal(),
                 () -> call.write(new CheckoutCommand.Signal(exchange.target().segment(3), action)));
     }
@@ -196,7 +207,8 @@ public final class PaymentRoutes {
                     Notes.requireNoCardNumber(asked.note(), cards);
                 },
                 saved -> Notes.isSaved(asked.note(), saved.note()),
-                () -> CheckoutLimit.check(exchange, _ -> asked.amount(), () -> call.write(asked, resent)));
+                () -> CheckoutLimit.check(
+                        exchange, asked.seller(), _ -> asked.amount(), () -> call.write(asked, resent)));
     }
 
     private static Allocation allocation(Fields body) {

@@ -71,7 +71,7 @@ final class BreakResolution {
     void run() {
         new RulesForNew(exchange, id.shard(), new ReconcileQuery.FindBreak(id.number()))
                 .check(
-                        () -> new CardCheck(exchange).text("note", note),
+                        () -> new CardCheck(exchange).note("note", note),
                         saved -> breakIn(saved).note().equals(note),
                         this::requireBreak);
     }

@@ -211,7 +211,7 @@ public final class CheckoutCommands extends PaymentCommand {
 
     @Command(
             description = "Take the money that a --manual checkout holds, or one seller's part.",
-            footer = {"", "Example: tpay checkout capture order-1 --seller s-17 --amount 1300"})
+            footer = {"", "Example: tpay checkout capture order-1 --seller s-17 --capture-id parcel-1 --amount 1300"})
     void capture(
             @Parameters(paramLabel = "ID", description = ID) String id,
             @ArgGroup(exclusive = false) @Nullable Shipment leg,

@@ -66,6 +66,13 @@ final class LeaseRenewal {
         }
     }
 
+    /** @param askedMs empty unless most of the directory's nodes have answered lately */
+    void onDirectoryHosts(OptionalLong askedMs) {
+        if (!isBehind()) {
+            askedMs.ifPresent(lease::vouchByHosts);
+        }
+    }
+
     boolean isRecent(OptionalLong askedMs) {
         return askedMs.isPresent() && loop.nowMs() - askedMs.getAsLong() <= 2 * SettingsLease.DURATION_MS;
     }

@@ -141,6 +141,7 @@ public final class Membership {
         clocks.tick(peers).forEach(this::ping);
         monitor.tick(peers.sample());
         renewByPeers();
+        pollDirectoryHosts();
         reactor.view()
                 .settings()
                 .noteMajority(
@@ -165,6 +166,24 @@ public final class Membership {
     private void renewByPeers() {
         boolean isListed = saved != null && reactor.view().newest().member(self.name()) != null;
         renewal.onMajority(isListed ? monitor.majorityAskedMs(peers.sample()) : OptionalLong.empty());
+    }
+
+    /** While the directory is silent, its nodes are asked as often as it would be. It commits nothing without most of them. */
+    private void pollDirectoryHosts() {
+        Placement placement = reactor.view().newest();
+        long periodMs = Heartbeats.periodMs(placement);
+        if (reactor.view().settings().isConfirmedAfter(reactor.loop().nowMs() - periodMs - 2 * TICK_MS)) {
+            return;
+        }
+        int replicas = placement.shard(Shard.DIRECTORY_ID).replicas();
+        List<String> others = IntStream.range(0, replicas)
+                .mapToObj(each -> placement.address(Shard.DIRECTORY_ID, each))
+                .filter(address -> !address.equals(self.address()))
+                .toList();
+        if (ticksWithPings > TICKS_BEFORE_POLLS && ticksWithPings % (periodMs / TICK_MS) == 0) {
+            others.stream().filter(address -> !peers.sample().contains(address)).forEach(this::ping);
+        }
+        renewal.onDirectoryHosts(monitor.askedMs(others, Math.max(1, others.size() - replicas / 2)));
     }
 
     private boolean hearsMost(List<String> sample) {

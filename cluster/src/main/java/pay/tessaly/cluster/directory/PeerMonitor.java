@@ -72,10 +72,15 @@ final class PeerMonitor {
 
     /** When this node last asked a question that, with itself, a majority of the sample has answered. */
     OptionalLong majorityAskedMs(List<String> sample) {
-        return answersOf(sample)
+        return askedMs(sample, GossipPeers.majorityOf(sample));
+    }
+
+    /** When this node last asked a question that so many of these have answered. */
+    OptionalLong askedMs(List<String> addresses, int needed) {
+        return answersOf(addresses)
                 .map(Gossip.Pong::askedMs)
                 .sorted(Comparator.reverseOrder())
-                .skip(GossipPeers.majorityOf(sample) - 1)
+                .skip(needed - 1L)
                 .mapToLong(Long::longValue)
                 .findFirst();
     }

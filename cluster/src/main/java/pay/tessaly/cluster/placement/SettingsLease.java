@@ -18,6 +18,7 @@ public final class SettingsLease {
     private volatile long validUntilMs = Long.MIN_VALUE;
     private volatile long inTouchUntilMs = Long.MIN_VALUE;
     private volatile long confirmedMs = Long.MIN_VALUE;
+    private volatile long hostsAskedMs = Long.MIN_VALUE;
     private volatile long confirmationMs = DURATION_MS;
     private volatile long isolatedSinceMs = Long.MAX_VALUE;
 
@@ -46,6 +47,16 @@ public final class SettingsLease {
     /** Whether {@link #newest} has all that the directory had committed by then. */
     public boolean isConfirmedAfter(long timeMs) {
         return confirmedMs > timeMs;
+    }
+
+    /** Most of the directory's nodes had nothing newer than {@link #newest} at some time after this one. */
+    public void vouchByHosts(long askedMs) {
+        hostsAskedMs = askedMs;
+    }
+
+    /** Whether the directory can't be deciding anything out of this node's reach, even if it has no leader. */
+    public boolean reachesDirectory(long nowMs) {
+        return Math.max(confirmedMs, hostsAskedMs) > nowMs - confirmationMs;
     }
 
     /** A directory that can be reached confirms the settings within this time. */

@@ -31,6 +31,10 @@ public final class Router {
     static final long DEADLINE_MS = 4000;
 
     private static final long OVERDUE_MS = 800;
+
+    /** Longer than {@link #OVERDUE_MS}, so that a silent leader is noticed first. */
+    private static final long WAIT_GRACE_MS = 900;
+
     private static final long SWEEP_MS = 20;
 
     /** An election takes less. After this long without a leader, calls are refused at once. */
@@ -101,7 +105,8 @@ public final class Router {
         admit(start(Message.Type.READ, shard, query, holdMs, reply));
     }
 
-    /** Like {@link #read}, but the hold doesn't start again with a new leader: each copy's query is made for the time that is left. */
+    /** Like {@link #read}, but the hold doesn't start again with a new leader: each copy's query is made for the time that is left.
+     * It is given up soon after the hold's end, since its caller has an answer to fall back on. */
     public void await(int shard, LongFunction<Encodable> query, long holdMs, Consumer<Answer> reply) {
         Call call = start(Message.Type.READ, shard, query.apply(holdMs), holdMs, reply);
         call.shortened = query;
@@ -337,7 +342,7 @@ public final class Router {
         leaderlessSinceMs.keySet().removeIf(shard -> view.target(shard) != Shard.NO_REPLICA_ID);
         Map<Circuit, Call> probes = new LinkedHashMap<>();
         for (Call call : calls.all()) {
-            if (nowMs >= call.deadlineMs) {
+            if (nowMs >= call.deadlineMs - (call.shortened == null ? 0 : DEADLINE_MS - WAIT_GRACE_MS)) {
                 giveUp(call, noLeader(call));
             } else if (call.type != Message.Type.FETCH) {
                 if (!call.circuit.isOpen() || view.target(call.shard()) == Shard.NO_REPLICA_ID) {

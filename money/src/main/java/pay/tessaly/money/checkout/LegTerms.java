@@ -17,8 +17,9 @@ import pay.tessaly.money.journal.Split;
  * How much of a leg its client asks to capture. Any of the three numbers may be {@link #UNSET}.
  *
  * @param id the client's name for this capture, or empty. It tells a repeat from another parcel of the same amount
+ * @param request stands in for a missing id. It is the same for all copies of one request, and 0 if that isn't known
  */
-public record LegTerms(long amount, long fee, long tax, String id) implements Encodable {
+public record LegTerms(long amount, long fee, long tax, String id, long request) implements Encodable {
     public static final long UNSET = -1;
     public static final LegTerms WHOLE = new LegTerms(UNSET, UNSET, UNSET);
 
@@ -26,13 +27,18 @@ public record LegTerms(long amount, long fee, long tax, String id) implements En
     private static final Pattern LABEL =
             Pattern.compile(PER_LEG + "([0-9]{1,12}):([0-9]{1,12}):([0-9]{1,12})(?:>([0-9]{1,18}))?(?::(.{1,64}))?");
     private static final int ID = 1;
+    private static final int REQUEST = 2;
 
     public LegTerms(long amount, long fee, long tax) {
         this(amount, fee, tax, "");
     }
 
+    public LegTerms(long amount, long fee, long tax, String id) {
+        this(amount, fee, tax, id, 0);
+    }
+
     public FeatureLevel since() {
-        return id.isEmpty() ? FeatureLevel.V0_3 : FeatureLevel.V0_5;
+        return request != 0 ? FeatureLevel.V0_6 : id.isEmpty() ? FeatureLevel.V0_3 : FeatureLevel.V0_5;
     }
 
     /** The amount defaults to the leg's, and fee and tax to their share of it. Null if the result is no part of the leg. */
@@ -87,14 +93,14 @@ public record LegTerms(long amount, long fee, long tax, String id) implements En
     @Override
     public void write(Encoder out) {
         out.number(amount - UNSET).number(fee - UNSET).number(tax - UNSET);
-        TaggedFields.writeIfAny(out).text(ID, id).end();
+        TaggedFields.writeIfAny(out).text(ID, id).number(REQUEST, request).end();
     }
 
     static LegTerms read(Decoder in) {
-        return new LegTerms(
-                in.number() + UNSET,
-                in.number() + UNSET,
-                in.number() + UNSET,
-                TaggedFields.readIfAny(in, ID).text(ID));
+        long amount = in.number() + UNSET;
+        long fee = in.number() + UNSET;
+        long tax = in.number() + UNSET;
+        TaggedFields fields = TaggedFields.readIfAny(in, REQUEST);
+        return new LegTerms(amount, fee, tax, fields.text(ID), fields.number(REQUEST));
     }
 }

@@ -49,6 +49,7 @@ public final class PerLeg implements Encodable {
     private static final int CAPTURE_ID = 1;
     private static final int EMPTIED_BEFORE = 2;
     private static final int RESTORES = 3;
+    private static final int REQUEST = 4;
 
     public enum State {
         WAITING,
@@ -88,6 +89,7 @@ public final class PerLeg implements Encodable {
         Split terms;
 
         String captureId = "";
+        long request;
         long emptiedBefore;
         int restores;
         long endedAtMs;
@@ -116,7 +118,7 @@ public final class PerLeg implements Encodable {
         if (!checkout.awaitsCallOn(seller)) {
             PerLeg known = checkout.perLeg();
             return known != null && terms.equals(known.terms(leg)) && id.equals(known.captureId(leg))
-                    ? Verdict.OK
+                    ? known.judgeEqualCall(leg, asked.request())
                     : whyNot(checkout, leg);
         }
         Leg shipped = of(checkout).legs.get(leg);
@@ -126,10 +128,19 @@ public final class PerLeg implements Encodable {
         if (context.level().atLeast(FeatureLevel.V0_6)) {
             shipped.emptiedBefore = emptiedBefore;
             shipped.restores = context.restores();
+            boolean hasRoomForAnother = 2 * terms.amount()
+                    <= checkout.order().legs().get(leg).split().amount();
+            shipped.request = hasRoomForAnother ? asked.request() : 0;
         }
         context.effects().acceptedUnlessBy(checkout.requester().key(), act("leg.captured", id, checkout, leg));
         checkout.advance(context);
         return Verdict.OK;
+    }
+
+    /** Without an id, only its request tells a repeat from a second parcel. */
+    private Verdict judgeEqualCall(int leg, long request) {
+        long first = legs.get(leg).request;
+        return first == 0 || request == 0 || request == first ? Verdict.OK : Verdict.REPEAT_OR_SECOND_PARCEL;
     }
 
     static Verdict cancel(Checkout checkout, String seller, Context context) {
@@ -312,6 +323,7 @@ public final class PerLeg implements Encodable {
                     .text(CAPTURE_ID, leg.captureId)
                     .number(EMPTIED_BEFORE, leg.emptiedBefore)
                     .number(RESTORES, leg.restores)
+                    .number(REQUEST, leg.request)
                     .end();
             to.choice(leg.state).number(leg.endedAtMs).flag(leg.terms != null);
             if (leg.terms != null) {
@@ -323,10 +335,11 @@ public final class PerLeg implements Encodable {
     static PerLeg read(Decoder in) {
         return new PerLeg(in.list(from -> {
             Leg leg = new Leg();
-            TaggedFields fields = TaggedFields.readIfAny(from, RESTORES);
+            TaggedFields fields = TaggedFields.readIfAny(from, REQUEST);
             leg.captureId = fields.text(CAPTURE_ID);
             leg.emptiedBefore = fields.number(EMPTIED_BEFORE);
             leg.restores = fields.count(RESTORES);
+            leg.request = fields.number(REQUEST);
             leg.state = from.choice(State.ALL);
             leg.endedAtMs = from.number();
             leg.terms = from.flag() ? Split.read(from) : null;

@@ -74,6 +74,14 @@ public final class HeldTax {
                 .add(later.credits(Account.TAX_REMITTED));
     }
 
+    /** Whether so much tax came and went between two such reads that they don't show if this amount was held. */
+    public static boolean leavesOpen(Totals earlier, Totals later, long amount) {
+        BigInteger wanted = BigInteger.valueOf(amount);
+        BigInteger least = earlier.credits(Account.TAX).subtract(later.debits(Account.TAX));
+        BigInteger most = later.credits(Account.TAX).subtract(earlier.debits(Account.TAX));
+        return least.compareTo(wanted) < 0 && most.compareTo(wanted) >= 0;
+    }
+
     /** The sum of the claims that their sellers' shards are known to have dealt with. */
     long delivered(String currency) {
         long delivered = claimed(currency);

@@ -41,7 +41,9 @@ public enum Verdict implements Reply {
     /** After a restore: the records don't say what a full refund took. */
     PARTS_UNKNOWN,
     /** After a restore: a cancel of the hold may have been lost. */
-    HOLD_IN_DOUBT;
+    HOLD_IN_DOUBT,
+    /** A leg has a capture with the same terms, from another request, and neither has an id. */
+    REPEAT_OR_SECOND_PARCEL;
 
     public static final List<Verdict> ALL = List.of(values());
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.cluster.route.Message;
@@ -112,6 +113,20 @@ class LeaderChangeTest {
         leader.cutPower();
 
         assertThat(writeMs(behind)).isLessThan(2000);
+    }
+
+    @Test
+    void aWaitEndsOnTimeThoughItsShardHasLostItsLeader() {
+        found(1, 3, 1 << 20);
+        Machine asked = heir();
+        List<Reply> replies = new ArrayList<>();
+        world.client().call(asked, "PUT", "/v1/checkouts/c?wait=5", HOLD, replies::add);
+        time.passMs(4800);
+        world.machines().stream().filter(each -> each != asked).forEach(Machine::freeze);
+        time.passMs(10_000);
+
+        assertThat(replies.getFirst().status()).isEqualTo(202);
+        assertThat(tookMs(replies.getFirst())).isBetween(4900L, 6000L);
     }
 
     private void found(long seed, int nodes, int segmentBytes) {

@@ -122,7 +122,9 @@ final class Fulfilment {
                 new Call(
                         "POST",
                         path(leg) + (ships ? "/capture" : "/cancel") + WAIT,
-                        ships && leg.captured() < leg.amount() ? Map.of("amount", leg.captured()) : Map.of(),
+                        ships && leg.captured() < leg.amount()
+                                ? Map.of("id", "parcel", "amount", leg.captured())
+                                : Map.of(),
                         sentUs -> seen.askedUs = Math.min(seen.askedUs, sentUs)),
                 shown -> shown.legs().get(number).hasEnded(),
                 shown -> {

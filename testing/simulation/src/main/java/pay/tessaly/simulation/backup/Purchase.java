@@ -77,7 +77,8 @@ final class Purchase {
         if (manual && time.chance(0.5)) {
             for (String seller : sellers) {
                 String action = time.any(List.of("capture", "capture", "capture", "cancel"));
-                String terms = action.equals("capture") && time.chance(0.3) ? "{\"amount\": 450}" : "";
+                String terms =
+                        action.equals("capture") && time.chance(0.3) ? "{\"amount\": 450, \"id\": \"parcel\"}" : "";
                 plan.add(new Call("POST", path() + "/legs/" + seller + '/' + action, terms));
             }
         } else if (manual && time.chance(0.8)) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -105,9 +106,17 @@ final class Cart {
             String target = path() + "/legs/" + Orders.nameOf(leg);
             steps.add(
                     time.chance(0.7)
-                            ? () -> write("POST", target + "/capture", draw.capture(leg))
+                            ? () -> write("POST", target + "/capture", named(draw.capture(leg)))
                             : () -> write("POST", target + "/cancel", Orders.object()));
         }
+    }
+
+    /** So that a reduced capture can be repeated. */
+    private JsonNode named(ObjectNode capture) {
+        boolean takesIds = world.placement()
+                .filter(known -> known.featureLevel().atLeast(FeatureLevel.V0_5))
+                .isPresent();
+        return takesIds && capture.has("amount") ? capture.put("id", "parcel") : capture;
     }
 
     private void planReturns() {

@@ -14,7 +14,9 @@ import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Message;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.simulation.split.Censor;
 
 /** Five nodes with three replicas, so that two of them can take the directory or the first ledger shard along. */
 class AdminOutagesTest {
@@ -103,6 +105,48 @@ class AdminOutagesTest {
     @ValueSource(strings = {"admin", "finance", "support", "read-only"})
     void aKeyThatTheSmallerSideRevokesStopsOnTheLarger(String scope) {
         assertThat(statusOnTheLargerSide(scope, "GET /v1/search/checkouts")).isEqualTo(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"admin", "support"})
+    void andMakesNoRefundThere(String scope) {
+        assertThat(statusOnTheLargerSide(scope, "PUT /v1/checkouts/c/refunds/r {}"))
+                .isEqualTo(503);
+    }
+
+    @Test
+    void aPauseOnTheSmallerSideIsNotConfirmed() {
+        Machine[] smaller = mostOf(directory, home);
+        var _ = api.cutOff(smaller);
+        api.time.passMs(5000);
+
+        assertThat(api.call(smaller[0], "POST /v1/intake/checkouts/pause").text("detail"))
+                .contains("it may not hold yet at", noneOf(smaller).name());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 12})
+    void payoutsGoOnWhileTheDirectoryHasItsNodesButNoLeader(int nodes) {
+        ApiWorld cluster = new ApiWorld(nodes, FeatureLevel.LATEST);
+        String key =
+                cluster.takes("POST /v1/keys {'name':'k','scope':'finance'}").text("key");
+        cluster.takes(ApiWorld.order("c", 900, "'payment_method':'t'"));
+        cluster.world
+                .wires()
+                .censorWith((_, _, packet) -> Censor.without(
+                        packet,
+                        message -> message.type() == Message.Type.PEER && message.target() == Shard.DIRECTORY_ID));
+        cluster.time.passMs(15_000);
+
+        assertThat(cluster.call("POST /v1/intake/refunds/pause").isSuccess()).isFalse();
+        for (Machine each : cluster.world.machines()) {
+            assertThat(cluster.call(
+                                    key,
+                                    each,
+                                    "PUT /v1/sellers/s/payouts/" + each + "?wait=5 {'currency':'USD','amount':1}")
+                            .text("status"))
+                    .isEqualTo("paid");
+        }
     }
 
     @Test

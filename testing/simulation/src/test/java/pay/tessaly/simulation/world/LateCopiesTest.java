@@ -85,6 +85,21 @@ class LateCopiesTest {
                 .isEqualTo("paused");
     }
 
+    @ParameterizedTest
+    @CsvSource({"500, one, 200", "500, two, 409", "500, '', 409", "501, two, 200"})
+    void aCaptureWithoutAnIdIsARepeatOnlyIfItCanBeNoSecondParcel(int amount, String secondId, int status) {
+        answer(send(
+                "n0",
+                "PUT /v1/checkouts/c?wait=9&until=authorized {'shopper':'u','currency':'USD','payment_method':'tok','capture':'manual',"
+                        + "'legs':[{'seller':'s','amount':1000}]}",
+                ""));
+        String capture = "POST /v1/checkouts/c/legs/s/capture?wait=9 {'amount':" + amount + '}';
+        assertThat(answer(send("n0", capture, "one")).status()).isEqualTo(200);
+        time.passMs(5000);
+
+        assertThat(answer(send("n1", capture, secondId)).status()).isEqualTo(status);
+    }
+
     @Test
     void twoCallsThatAddOneWebhookAreGivenItsOneSecret() {
         List<Response> one = send("n0", HOOK, "");

@@ -43,20 +43,6 @@ class OpenAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "card-number-is-stored", withExceptions = AssertionError.class)
-    void aBareCardOfARareLengthIsRefused() {
-        ApiWorld api = new ApiWorld();
-
-        assertThat(List.of("4222222222222", "30569309025904", "6205500000000000004"))
-                .allMatch(card -> api.call(ApiWorld.order(
-                                        "c" + card.length(),
-                                        9,
-                                        "'payment_method':'t','metadata':{'note':'" + card + "'}"))
-                                .status()
-                        == 422);
-    }
-
-    @Test
     @ExpectedToFail(value = "standby-confirms-what-a-restore-drops", withExceptions = AssertionError.class)
     void aTrailingArchivesStandbyConfirmsNothingThatAnotherTakeOverDrops() {
         ApiWorld api = new ApiWorld();

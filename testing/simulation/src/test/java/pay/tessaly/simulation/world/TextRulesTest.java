@@ -5,14 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.api.Route;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.simulation.split.Censor;
 
 /** The API takes each valid text, and names the true cause when it refuses one. */
 class TextRulesTest {
     private static final String CARD = "4111111111111111";
+
+    private static final Pattern NAME = Pattern.compile("\\{\\w+}");
 
     private final Timeline time = new Timeline(1, null);
     private final World world = new World(time, Shape.small(time).withNodes(3, 0));
@@ -80,7 +87,6 @@ class TextRulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "second-parcel-looks-captured", withExceptions = AssertionError.class)
     void twoEqualParcelsWithoutNamesAreNotBothConfirmed() {
         takes("PUT", "/v1/checkouts/c?wait=9&until=authorized", order("u", ",'capture':'manual'"));
         String capture = "/v1/checkouts/c/legs/s/capture?wait=9";
@@ -91,16 +97,54 @@ class TextRulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "card-number-in-a-refused-call-reaches-the-log", withExceptions = AssertionError.class)
     void aCardNumberThatNamesNothingIsNotReplicated() {
-        List<String> packets = new ArrayList<>();
+        takes("PUT", "/v1/checkouts/c?wait=9", order("u", ""));
+        List<String> calls = new ArrayList<>(List.of(
+                "PUT /v1/checkouts/CARD/refunds/r {'seller':'s','amount':1}",
+                "PUT /v1/checkouts/c/refunds/r {'seller':'CARD','amount':1}",
+                "PUT /v1/checkouts/c/refunds/r {'platform':'CARD','amount':1}",
+                "PUT /v1/checkouts/c/full-refunds/r {'seller':'CARD'}"));
+        for (Route route : world.machine("n0").routes()) {
+            String call = route.method() + ' ' + route.path();
+            NAME.matcher(call)
+                    .results()
+                    .forEach(name -> calls.add(
+                            NAME.matcher(call.replace(name.group(), "CARD")).replaceAll("c") + " {}"));
+        }
+        StringBuilder replicated = new StringBuilder();
         world.wires().censorWith((_, _, packet) -> {
-            packets.add(new String(packet, StandardCharsets.ISO_8859_1));
+            replicated.append(new String(
+                    Censor.without(packet, message -> message.type() != Message.Type.PEER),
+                    StandardCharsets.ISO_8859_1));
             return packet;
         });
-        send("DELETE", "/v1/webhooks/" + CARD, "");
+        Predicate<String> reachesTheLog = call -> {
+            String[] words = call.replace("CARD", CARD).split(" ", 3);
+            replicated.setLength(0);
+            send(words[0], words[1], words[2]);
+            time.passMs(100);
+            return replicated.indexOf(CARD) >= 0;
+        };
 
-        assertThat(packets).noneMatch(packet -> packet.contains(CARD));
+        assertThat(calls).noneMatch(reachesTheLog);
+        assertThat("POST /v1/checkouts/id-CARD/cancel {}").matches(reachesTheLog);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4222222222222", "30569309025904", "6205500000000000004", "42424242424242421230"})
+    void aBareCardOfARareLengthIsRefusedUnlessItIsNamedAsSomethingElse(String card) {
+        takes(
+                "PUT",
+                "/v1/checkouts/c?wait=9&until=authorized",
+                order("u", ",'capture':'manual','metadata':{'tracking':'" + card + "'}"));
+        takes("POST", "/v1/checkouts/c/legs/s/capture?wait=9", "{'id':'" + card + "'}");
+        String refund = "{'seller':'s','amount':1,'refund_reason':'%s " + card + "'}";
+        takes("PUT", "/v1/checkouts/c/refunds/a", refund.formatted("Paket"));
+
+        refuses("PUT", "/v1/checkouts/c/refunds/b", refund.formatted("paid with"), "card number");
+        refuses("PUT", "/v1/checkouts/d", order("u", ",'metadata':{'note':'" + card + "'}"), "card number");
+        refuses("PUT", "/v1/checkouts/d", order("u", ",'metadata':{'card':'" + card + " 12/30'}"), "card number");
+        refuses("PUT", "/v1/payout-holds/h", "{'reason':'Visa " + card + "'}", "card number");
     }
 
     @Test

@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.simulation.world.ApiWorld.order;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.backoffice.audit.SettingActs;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.Schedule;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.simulation.split.Censor;
 
 /** A refusal promises no more than its node knows. */
 class TrueRefusalsTest {
@@ -33,6 +38,35 @@ class TrueRefusalsTest {
 
     private GatewayEntry gatewayAt(Machine machine) {
         return GatewayRoster.of(machine.node().view().newest()).all().getFirst();
+    }
+
+    @Test
+    void taxThatComesAndGoesDuringARemittanceDoesNotFailIt() {
+        Placement placement = api.world.placement().orElseThrow();
+        List<Shard> ledgers = placement.shards(ShardKinds.LEDGER);
+        String seller = Stream.of("a", "b", "c", "d", "e")
+                .filter(each -> placement.owner(ShardKinds.LEDGER, each).equals(ledgers.getFirst()))
+                .findFirst()
+                .orElseThrow();
+        String sale = order("%s", 900, "'payment_method':'t'").replace("'s'", "'" + seller + "','tax':100");
+        api.takes(sale.formatted("kept"));
+        int slow = ledgers.getLast().id();
+        api.world
+                .wires()
+                .censorWith((_, _, packet) -> Censor.without(
+                        packet, message -> message.type() == Message.Type.READ && message.target() == slow));
+
+        List<Reply> remittance = api.send(
+                Client.ADMIN_KEY,
+                other.leads(slow) ? healthy : other,
+                "PUT /v1/tax-remittances/t {'currency':'USD','amount':100}");
+        api.time.passMs(50);
+        api.takes(sale.formatted("returned"));
+        api.takes("PUT /v1/checkouts/returned/full-refunds/r?wait=2 {}");
+        assertThat(remittance).isEmpty();
+        api.world.wires().censorWith((_, _, packet) -> packet);
+
+        assertThat(api.await(remittance).text("status")).isEqualTo("posted");
     }
 
     @Test
