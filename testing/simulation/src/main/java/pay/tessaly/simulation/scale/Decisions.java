@@ -105,7 +105,7 @@ public final class Decisions implements Scenario {
 
     private String createKey(String name) {
         return world.client()
-                .await("POST", "/v1/keys", "{\"name\": \"" + name + "\", \"scope\": \"read-only\"}")
+                .await("POST", "/v1/keys", "{\"name\": \"" + name + "\", \"scope\": \"checkout\"}")
                 .text("key");
     }
 

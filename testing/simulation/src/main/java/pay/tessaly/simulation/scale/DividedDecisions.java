@@ -36,7 +36,7 @@ public final class DividedDecisions implements Scenario {
         this.world = world;
         time = world.time();
         leaked = world.client()
-                .await("POST", "/v1/keys", "{\"name\": \"leaked\", \"scope\": \"read-only\"}")
+                .await("POST", "/v1/keys", "{\"name\": \"leaked\", \"scope\": \"checkout\"}")
                 .text("key");
         time.passMs(2000);
         Shard directory = world.placement().orElseThrow().shard(Shard.DIRECTORY_ID);
