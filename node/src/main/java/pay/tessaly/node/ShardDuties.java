@@ -94,6 +94,7 @@ record ShardDuties(
                 site.shard(),
                 site.history(),
                 state.part(ReconciliationPart.class).state(),
+                site.gateways(),
                 feeds,
                 site.feed(),
                 feedSorter,

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -70,6 +69,20 @@ final class Matching {
     /** A round that has booked so many fees and transfers waits while the outbox has so many entries. Checkouts need the rest of it. */
     private static final int MANY_ENTRIES = 4000;
 
+    /** What a gateway's decline is worth against the row of the same operation. */
+    enum Decline {
+        /** The operation failed after it had settled, so the two cancel out. */
+        CONFIRMED,
+        /** The row is a break, unless the failure's row comes. */
+        NEEDS_ROW,
+        UNKNOWN
+    }
+
+    /** It is asked again in each round, for as long as the row waits. */
+    interface DeclineJudge {
+        Decline judge(int place, OperationRef ref, String operation);
+    }
+
     private final ShardHistory history;
     private final Books books;
     private final Reconciliation state;
@@ -83,7 +96,7 @@ final class Matching {
     private final RowTicker ticker;
 
     private Consumer<OperationRef> onOpenSaga = _ -> {};
-    private IntPredicate hasFailureRows = _ -> false;
+    private DeclineJudge declines = (_, _, _) -> Decline.CONFIRMED;
     private long turnMs;
     private long straggleAfterMs = STRAGGLE_AFTER_MS;
     private long matched;
@@ -149,9 +162,8 @@ final class Matching {
         onOpenSaga = listener;
     }
 
-    /** @param gateways by their places, those whose profiles promise a row for each late failure */
-    void expectFailureRows(IntPredicate gateways) {
-        hasFailureRows = gateways;
+    void judgeDeclinesBy(DeclineJudge judge) {
+        declines = judge;
     }
 
     List<FeedCursor> cursors() {
@@ -517,9 +529,14 @@ final class Matching {
             return false;
         }
         Settlements.Row row = straggler.row;
-        if (ref != null
-                && hasFailureRows.test(keys.gatewayOf(row))
-                && state.failureRows().isLackingFor(row.movement(), ref)) {
+        Decline decline = ref != null && state.failureRows().isLackingFor(row.movement(), ref)
+                ? declines.judge(keys.gatewayOf(row), ref, row.movement().id())
+                : Decline.CONFIRMED;
+        if (decline == Decline.UNKNOWN) {
+            leaveOpen(straggler);
+            return false;
+        }
+        if (decline == Decline.NEEDS_ROW) {
             straggler.declinedMs = Math.min(straggler.declinedMs, turnMs);
             return isOverdue(straggler, straggler.declinedMs)
                     && !rows.has(row.with(row.movement().failure(), row.gateway()))

@@ -6,6 +6,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.backup.BackupHold;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.engine.metrics.Meters;
@@ -25,6 +26,7 @@ public record ReconcileContext(
         Shard shard,
         EnclosingHistory history,
         Reconciliation state,
+        Gateways gateways,
         List<Settlements> feeds,
         ShardFeed shardFeed,
         Executor sorter,

@@ -1,7 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +25,7 @@ import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayRoster;
-import pay.tessaly.engine.gateway.ProfileInForce;
+import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
@@ -75,6 +73,8 @@ final class Reconciler implements Duty {
     private final Map<Integer, FeedSource> sources = new HashMap<>();
     private final Map<Integer, FeedRelay> relays = new TreeMap<>();
     private final Map<Integer, PositionKeeper> positions = new TreeMap<>();
+    private final Map<Integer, Rereading> rereadings = new HashMap<>();
+    private final References references;
     private final long startedMs;
     private final Runnable stopMeasuring;
     /** How many working shards were known when the caches of rows were last emptied. */
@@ -99,7 +99,7 @@ final class Reconciler implements Duty {
         reactor = context.reactor();
         startedMs = reactor.loop().nowMs();
         proposedAdvances = state.advances();
-        var references = new References(reactor.view().placement().clusterName());
+        references = new References(reactor.view().placement().clusterName());
         mending = new Mending(context.history(), state, references, this::propose);
         int founded = roster().founded();
         failures = new FailureTotals(state, founded);
@@ -107,10 +107,7 @@ final class Reconciler implements Duty {
         courier =
                 new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
         matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
-        var shared = new ProfileInForce(reactor, null);
-        matching.expectFailureRows(gateway -> gateway < roster().count()
-                && requireNonNullElse(roster().all().get(gateway).profile(), shared.get())
-                        .has(GatewayProfile.Feature.FAILURE_ROWS));
+        matching.judgeDeclinesBy(new SettledDeclines(reactor.loop(), context.gateways()));
         unarchived = new UnarchivedRows(state);
         if (leader.gate().isStandby()) {
             matching.standBy(unarchived::notice);
@@ -212,6 +209,25 @@ final class Reconciler implements Duty {
         courier.tick();
         if (state.books().level().atLeast(FeatureLevel.V0_3)) {
             positions.values().forEach(keeper -> keeper.tick(nowMs));
+        }
+        if (!leader.gate().isStandby()
+                && RecoveryStage.of(reactor.view().placement()).hasResumed()) {
+            positions.keySet().forEach(this::reread);
+        }
+    }
+
+    private void reread(int place) {
+        GatewayScheduler gateway = context.gateways().at(place);
+        if (!roster().isClosed(place) && !gateway.gateway().profile().has(GatewayProfile.Feature.FAILURE_ROWS)) {
+            rereadings
+                    .computeIfAbsent(place, _ -> {
+                        var sweep = new FeedSweep(
+                                reactor.loop(),
+                                context.feeds().get(place),
+                                () -> matching.cursors().get(place).takenSeq);
+                        return new Rereading(reactor.loop(), gateway, sweep, references, courier);
+                    })
+                    .tick();
         }
     }
 

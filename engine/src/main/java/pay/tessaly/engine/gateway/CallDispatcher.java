@@ -252,8 +252,9 @@ public final class CallDispatcher {
         if (inFlightCall != null && inFlightCall.isUntouched()) {
             inFlightCall.end(false);
             leader.propose(Command.settle(new Outcome(ref, Outcome.Result.KEY_DEAD, "")));
-        } else {
-            hurry(ref);
+        } else if (inFlightCall != null) {
+            inFlightCall.overtakeCopy();
+            inFlightCall.hurry();
         }
     }
 

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record GatewayFlags(
         List<URI> urls, String key, long keyTtlMs, @Nullable GatewayProfile profile, boolean allowsPlainText) {
+    URI urlOf(GatewayEntry entry) {
+        return entry.url().isEmpty() ? urls.get(entry.place()) : URI.create(entry.url());
+    }
+
     @Override
     public String toString() {
         return "GatewayFlags" + urls;

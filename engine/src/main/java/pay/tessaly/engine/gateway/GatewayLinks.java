@@ -66,7 +66,7 @@ public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
     }
 
     public URI urlOf(GatewayEntry entry) {
-        return entry.url().isEmpty() ? flags.urls().get(entry.place()) : URI.create(entry.url());
+        return flags.urlOf(entry);
     }
 
     public static boolean isSame(URI one, URI other) {

@@ -42,6 +42,7 @@ public final class GatewayWatch {
     private final Supplier<Gateways> gateways;
     private final GatewayIdentity.Books books;
     private final List<GatewayIdentity> identities = new CopyOnWriteArrayList<>();
+    private final List<ClosingTrial> trials = new ArrayList<>();
 
     /** By place, the entry that its identity goes by. */
     private final Map<Integer, GatewayEntry> followed = new HashMap<>();
@@ -70,10 +71,12 @@ public final class GatewayWatch {
         int place = entry.place();
         GatewayEntry before = followed.put(place, entry);
         if (before == null) {
+            HttpGateway.Endpoint link = links.to(place, reactor);
+            trials.add(new ClosingTrial(reactor, place, links, link));
             var identity = new GatewayIdentity(
                     clusterSettings,
                     place,
-                    links.to(place, reactor),
+                    link,
                     links.flags().key(),
                     reactor.loop()::schedule,
                     books,
@@ -140,6 +143,12 @@ public final class GatewayWatch {
         boolean offers = offers(reactor);
         identities.forEach(identity -> identity.attend(settings, offers));
         ticked = true;
+        if (offers) {
+            roster.all().stream()
+                    .filter(entry ->
+                            !entry.isRetired() && identities.get(entry.place()).isProved())
+                    .forEach(entry -> trials.get(entry.place()).attend(entry));
+        }
         if (roster.count() > 1 && !StandbySetting.isOn(placement)) {
             boolean hasTurn =
                     reactor.loop().random().nextInt(placement.members().size()) < PROBES_PER_TICK;

@@ -25,6 +25,11 @@ final class HttpAnswers {
                 .toList();
     }
 
+    /** An empty list names no call, so a closing's answer counts only if it repeats the key. */
+    static boolean closes(byte[] body, String key) {
+        return JsonValue.parse(body).field("closed").text().equals(key);
+    }
+
     static JsonValue field(byte[] body, String name, JsonValue.Kind kind) {
         JsonValue field = JsonValue.parseLeniently(body).field(name);
         if (!field.is(kind)) {

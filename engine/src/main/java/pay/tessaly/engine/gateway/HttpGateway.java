@@ -258,21 +258,23 @@ public final class HttpGateway implements Gateway {
         return pick(call, found);
     }
 
-    /** An empty list names no call, so the answer counts only if it repeats the key. */
+    static Request closing(String key, String reference, String authorization) {
+        return new Request(
+                "POST",
+                CLOSE_PATH,
+                Headers.of("authorization", authorization, "content-type", "application/json"),
+                Json.object(json -> json.writeStringProperty("key", key).writeStringProperty("reference", reference)));
+    }
+
     @Override
     public void closeKey(GatewayCall call, BiConsumer<GatewayResult, List<String>> then) {
         String reference = references.reference(call.ref());
         String key = keyOf(call.ref(), reference);
-        byte[] asked =
-                Json.object(json -> json.writeStringProperty("key", key).writeStringProperty("reference", reference));
-        Headers headers = Headers.of("authorization", authorization, "content-type", "application/json");
         List<String> succeeded = new ArrayList<>();
         exchange(
                 call.ref(),
-                new Request("POST", CLOSE_PATH, headers, asked),
-                body -> JsonValue.parse(body).field("closed").text().equals(key)
-                        ? pickAll(call, body, succeeded)
-                        : GatewayResult.Nothing.MISMATCH,
+                closing(key, reference, authorization),
+                body -> HttpAnswers.closes(body, key) ? pickAll(call, body, succeeded) : GatewayResult.Nothing.MISMATCH,
                 found -> then.accept(found, succeeded));
     }
 

@@ -55,6 +55,11 @@ public final class ProfileInForce implements Supplier<GatewayProfile> {
         return inForce;
     }
 
+    /** Whether any node was given one. */
+    boolean isDeclared() {
+        return own != null || reactor.view().newest().settings().containsKey(SETTING);
+    }
+
     /** Plays the node's part in the cluster's profile from now on. */
     public static void share(Reactor reactor, String self, @Nullable GatewayProfile own) {
         if (own == null) {
@@ -81,7 +86,7 @@ public final class ProfileInForce implements Supplier<GatewayProfile> {
         } else if (!view.newest().settings().containsKey(SETTING)) {
             LOG.warn(
                     "no node was given --gateway-profile, so nobody has confirmed the times that are assumed of the adapter: {}."
-                            + " If it breaks two of its bounds at once, money can move twice; see docs/guides/adapters.md",
+                            + " If it closes no keys and breaks two of its bounds at once, money can move twice; see docs/guides/adapters.md",
                     GatewayProfile.STANDARD.toJson());
         }
     }

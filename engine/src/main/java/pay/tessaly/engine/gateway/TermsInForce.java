@@ -1,26 +1,49 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
 
-/** What one reactor assumes of one gateway: what its entry declares, and otherwise what the nodes' flags do. */
+/** What one reactor assumes of one gateway: what its entry declares, or else the nodes' flags, or else what a {@link ClosingTrial} has found. */
 public final class TermsInForce {
     private final Reactor reactor;
     private final int place;
-    private final long flaggedKeyTtlMs;
+    private final GatewayFlags flags;
     private final ProfileInForce flaggedProfile;
+    private long version = Long.MIN_VALUE;
+    private GatewayProfile found = GatewayProfile.STANDARD;
 
     public TermsInForce(Reactor reactor, int place, GatewayFlags flags) {
         this.reactor = reactor;
         this.place = place;
-        flaggedKeyTtlMs = flags.keyTtlMs();
+        this.flags = flags;
         flaggedProfile = new ProfileInForce(reactor, flags.profile());
     }
 
     public GatewayProfile profile() {
         GatewayEntry entry = entry();
         GatewayProfile declared = entry == null ? null : entry.profile();
-        return declared == null ? flaggedProfile.get() : declared;
+        if (declared != null) {
+            return declared;
+        }
+        return entry == null || flaggedProfile.isDeclared() ? flaggedProfile.get() : foundAt(entry);
+    }
+
+    boolean isDeclared() {
+        GatewayEntry entry = entry();
+        return (entry != null && entry.profile() != null) || flaggedProfile.isDeclared();
+    }
+
+    private GatewayProfile foundAt(GatewayEntry entry) {
+        Placement newest = reactor.view().newest();
+        if (newest.version() != version) {
+            version = newest.version();
+            found = newest.settings().containsKey(ClosingTrial.settingOf(flags.urlOf(entry)))
+                    ? GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.CLOSES_KEYS))
+                    : GatewayProfile.STANDARD;
+        }
+        return found;
     }
 
     /** Of a gateway that the node has yet to hear of, it assumes the least. */
@@ -32,7 +55,7 @@ public final class TermsInForce {
         return entry.keyTtlMs() > 0
                 ? entry.keyTtlMs()
                 : GatewaySettings.agreedKeyTtlMs(
-                        flaggedKeyTtlMs, reactor.view().placement().settings());
+                        flags.keyTtlMs(), reactor.view().placement().settings());
     }
 
     private @Nullable GatewayEntry entry() {

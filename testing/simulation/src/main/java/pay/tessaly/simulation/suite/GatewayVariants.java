@@ -40,6 +40,11 @@ final class GatewayVariants {
                                 "failure-rows-",
                                 Map.of("reconcile", 3, "split-books", 1),
                                 GatewayVariants::promiseFailureRows),
+                        variants(
+                                plain,
+                                "found-closing-",
+                                Map.of("faults", 6, "upgrade", 2),
+                                world -> world.gateway().showClosing()),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
                         variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
                         variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve),

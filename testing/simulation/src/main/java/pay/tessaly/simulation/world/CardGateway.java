@@ -50,6 +50,7 @@ public final class CardGateway implements Surroundings {
     private BiFunction<Request, Response, Response> rewriter = (_, answer) -> answer;
     private long interceptedDelayMs;
     private long dateErrorMs;
+    private boolean showsClosing;
     final long salt;
 
     CardGateway(World world) {
@@ -109,6 +110,20 @@ public final class CardGateway implements Surroundings {
     /** From now on, nodes get what this makes of each answer. */
     public void rewriteAnswers(BiFunction<Request, Response, Response> adapter) {
         rewriter = adapter;
+    }
+
+    /** Until then, nodes without a profile find no call that closes keys, so most runs play the protocol's least. */
+    public void showClosing() {
+        showsClosing = true;
+        world.watchGateway();
+    }
+
+    boolean showsClosing() {
+        return showsClosing;
+    }
+
+    private static boolean isClosingTrial(Request request) {
+        return request.target().equals(HttpGateway.CLOSE_PATH) && new String(request.body(), UTF_8).contains(":a:::1");
     }
 
     public void delayIntercepted(long delayMs) {
@@ -180,6 +195,10 @@ public final class CardGateway implements Surroundings {
 
     HttpGateway.Endpoint endpoint(Machine caller, Loop loop) {
         return (request, timeoutMs, then) -> {
+            if (!showsClosing && isClosingTrial(request)) {
+                then.accept(new Response(404, Headers.NONE, new byte[0]));
+                return;
+            }
             time.trace(() -> caller + " calls the gateway: " + Client.describe(request));
             listeners.forEach(listener -> listener.accept(caller, request));
             exchanges.forEach(each -> each.asked(caller, request));

@@ -196,7 +196,7 @@ public final class Machine {
         List<String> addresses = IntStream.range(0, world.foundingGateways())
                 .mapToObj(place -> "gateway-" + place)
                 .toList();
-        return world.gateways().size() == 1
+        return !world.watchesGateways()
                 ? ClusterSettings.NONE
                 : new GatewaySettings(addresses, world.shape().keyTtlMs(), world.hasNewAccounts());
     }

@@ -47,6 +47,7 @@ public final class World {
     private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
     private final FeatureLevel build;
     private boolean healed;
+    private boolean watchesGateway;
     private boolean hasNewAccounts;
     private @Nullable GatewayProfile gatewayProfile;
     private int foundingGateways = 1;
@@ -99,8 +100,17 @@ public final class World {
         gatewayProfile = profile;
     }
 
+    /** From their next start, nodes check and try out even a single gateway, as real ones do. */
+    public void watchGateway() {
+        watchesGateway = true;
+    }
+
+    boolean watchesGateways() {
+        return watchesGateway || gateways.size() > 1;
+    }
+
     public boolean closesKeys() {
-        return gatewayProfile != null && gatewayProfile.has(GatewayProfile.Feature.CLOSES_KEYS);
+        return gatewayProfile == null ? gateway.showsClosing() : gatewayProfile.has(GatewayProfile.Feature.CLOSES_KEYS);
     }
 
     /** A machine in the next zone. It joins when it is started. */

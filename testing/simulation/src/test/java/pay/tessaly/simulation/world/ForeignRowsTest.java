@@ -8,7 +8,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import tools.jackson.databind.JsonNode;
 
@@ -64,11 +63,11 @@ class ForeignRowsTest extends DoubtWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "wrong-decline-passes-for-a-late-failure", withExceptions = AssertionError.class)
     void aWrongDeclineIsABreakWithoutFailureRowsToo() {
         settleADeclinedPayout();
 
-        assertThat(breaks()).isNotEmpty();
+        assertThat(breaks()).containsExactly("declined_but_settled");
+        assertBooks(1400, 1);
     }
 
     private void settleADeclinedPayout() {

@@ -78,7 +78,6 @@ class TakenBackSaleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "late-failure-without-callback-is-unseen", withExceptions = AssertionError.class)
     void andWithoutOne() {
         world.gateway().control("PUT", "/sim/breaches", "{\"no_failure_rows\": true}");
 

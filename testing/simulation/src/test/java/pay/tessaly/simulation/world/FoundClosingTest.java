@@ -1,0 +1,80 @@
+package pay.tessaly.simulation.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+
+/** No node has a profile, and the adapter closes keys. */
+class FoundClosingTest extends DoubtWorld {
+    FoundClosingTest() {
+        world.gateway().showClosing();
+        restartAll();
+    }
+
+    private void restartAll() {
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        time.passMs(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPayoutIsMadeOnceThoughTwoBoundsAreBroken(boolean startsAmid404s) {
+        if (startsAmid404s) {
+            answer(DoubtWorld::isWrite, json(404, "{}"));
+            restartAll();
+            heal();
+        }
+        breach("\"key_ttl_ms\": 20000, \"late_x\": 5");
+
+        in("\"late\": 1, \"late_ms\": [20000, 20000]", this::payOut);
+        time.passMs(150_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(made(OperationType.PAYOUT)).hasSize(1);
+    }
+
+    @Test
+    void aRefundThatIsOnItsWayNeverFollowsAChargeback() {
+        in("\"late\": 1, \"late_ms\": [4000, 4000]", () -> refund(REFUND));
+        world.gateway().setWeather(Weather.INSTANT);
+
+        made(OperationType.CAPTURE)
+                .forEach(capture -> world.gateway()
+                        .control("POST", "/sim/chargebacks", "{\"operation\": \"" + capture.id() + "\"}"));
+        time.passMs(20_000);
+
+        assertThat(made(OperationType.REFUND)).isEmpty();
+        assertThat(world.client().get(REFUND).path("decline_code").asString()).isEqualTo("charged_back");
+    }
+
+    @Test
+    void aRefundThatIsRejectedAroundACrashFails() {
+        answer(request -> request.target().equals("/v1/refunds"), json(422, "{}"));
+        refund(REFUND);
+        time.passMs(2000);
+
+        crashLeaders();
+        time.passMs(59_000);
+
+        assertThat(status(REFUND)).isEqualTo("failed");
+    }
+
+    @Test
+    void aProfileOverridesWhatWasFound() {
+        declare(GatewayProfile.STANDARD);
+        requests.clear();
+
+        in("\"error_500_before\": 1", this::payOut);
+        time.passMs(59_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(sent(HttpGateway.CLOSE_PATH)).isZero();
+    }
+}
