@@ -29,6 +29,7 @@ import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.TermsInForce;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.query.JournalCaptures;
+import pay.tessaly.engine.query.OpenHolds;
 import pay.tessaly.engine.recovery.Standby;
 
 /** Puts together what one node needs for its gateways: for each a budget and a health, and for each reactor its clients. */
@@ -63,7 +64,8 @@ final class NodeGateways {
                         self,
                         links,
                         () -> on(first),
-                        new JournalCaptures(first, flags.urls().size()))
+                        new JournalCaptures(first, flags.urls().size()),
+                        new OpenHolds(first))
                 : null;
         first.loop().execute(() -> ProfileInForce.share(first, self, flags.profile()));
     }

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.engine.json.Json;
 
 /**
  * Finds out whether what answers at one of a node's addresses is the cluster's gateway, and takes the node's key. A key
@@ -17,11 +18,12 @@ import pay.tessaly.base.MalformedException;
  *
  * <p>The proof is the <em>mark</em>: the id in the first row of the settlement feed, which never changes. An adapter may number
  * its operations, so the first row that has a reference must be the same too, since no other account has that. Until something has
- * settled there is neither, and the address at which the gateway first answered stands in. If none has ever answered, nothing was
- * sent, so a mistyped address can be replaced.
+ * settled there is neither, and the address at which the gateway first answered stands in, along with one of the cluster's open holds.
+ * If none has ever answered, nothing was sent, so a mistyped address can be replaced.
  *
- * <p>A cluster may have only the mark on record, as after an upgrade from 0.3. A node then needs the gateway to show one of the books'
- * newest captures, or an operator's word, before it makes a call or puts the reference on record. What other nodes see proves nothing.
+ * <p>A cluster may have only the mark on record, as after an upgrade from 0.3, or if no early row has a reference. A node then needs the
+ * gateway to show one of the books' operations, or an operator's word, before it makes a call or puts the reference on record. What other
+ * nodes see proves nothing.
  */
 final class GatewayIdentity {
     /** One failure may be a lost packet, and would let a node with a wrong key become ready. */
@@ -39,7 +41,7 @@ final class GatewayIdentity {
     static final String NO_REFERENCE = "none";
 
     /** What the cluster itself knows of its gateways. */
-    record Books(BookedCaptures captures, Supplier<References> references) {}
+    record Books(BookedOperations captures, BookedOperations holds, Supplier<References> references) {}
 
     private final GatewaySettings clusterSettings;
     private final int place;
@@ -61,6 +63,10 @@ final class GatewayIdentity {
     private @Nullable String provedReference;
     private String fault = "";
     private boolean asksBooks;
+
+    /** Since this start, the gateway has shown one of the cluster's open holds, or the cluster has had none there. */
+    private boolean hasShownHolds;
+
     private int lastStatus;
     private int probes;
     private int failures;
@@ -106,6 +112,7 @@ final class GatewayIdentity {
         fault = "";
         isOtherAccount = false;
         proved = isVouched;
+        hasShownHolds = isVouched;
     }
 
     boolean isOtherAccount() {
@@ -204,15 +211,14 @@ final class GatewayIdentity {
         answers++;
         keySuspect = false;
         if (mark == null) {
-            judgeByAddress(first, settings);
-            if (proved && recorded == null && !reference.isEmpty()) {
-                configure.accept(referenceSetting(place), reference);
+            if (isAtOwnAddress(settings)) {
+                judgeByHolds(first, reference);
             }
         } else if ((first.equals(mark) && (recorded == null || recorded.equals(reference)))
                 || clusterSettings.mayStartEmpty()) {
             provedMark = mark;
             provedReference = recorded;
-            if (recorded != null || (proved && reference.isEmpty())) {
+            if (recorded == null ? proved && reference.isEmpty() : proved || !recorded.equals(NO_REFERENCE)) {
                 conclude("");
             } else {
                 judgeByBooks(first, reference);
@@ -224,17 +230,33 @@ final class GatewayIdentity {
     }
 
     private void judgeByBooks(String first, String reference) {
-        String account = HexFormat.of().toHexDigits(HashRange.hash(first + ' ' + reference));
+        String account = nameOf(first + ' ' + reference);
+        Runnable ifShown = () -> accept(reference);
+        // With nothing on the books, nothing tells two accounts apart, and none goes on record.
+        requireShown(
+                books.captures,
+                account,
+                ifShown,
+                () -> requireShown(books.holds, account, ifShown, () -> conclude("")));
+    }
+
+    private static String nameOf(String account) {
+        return HexFormat.of().toHexDigits(HashRange.hash(account));
+    }
+
+    /** @param account the name by which an operator can confirm it instead */
+    private void requireShown(BookedOperations booked, String account, Runnable ifShown, Runnable ifNoneIsBooked) {
         if (clusterSettings.mayStartEmpty() || clusterSettings.confirmed().contains(account)) {
-            accept(reference);
+            ifShown.run();
+        } else if (!booked.canBeAsked()) {
+            ifNoneIsBooked.run();
         } else if (!asksBooks) {
             asksBooks = true;
-            books.captures.findNewest(
+            booked.find(
                     place,
-                    newest -> {
+                    found -> {
                         asksBooks = false;
-                        // With no capture on the books, nothing tells two accounts apart, and none goes on record.
-                        newest.ifPresentOrElse(capture -> judgeBy(capture, reference, account), () -> conclude(""));
+                        found.ifPresentOrElse(operation -> judgeBy(operation, account, ifShown), ifNoneIsBooked);
                     },
                     () -> {
                         asksBooks = false;
@@ -243,22 +265,22 @@ final class GatewayIdentity {
         }
     }
 
-    private void judgeBy(BookedCaptures.Capture capture, String reference, String account) {
+    private void judgeBy(BookedOperations.Operation own, String account, Runnable ifShown) {
         feed.readReference(
-                capture.operation(),
+                own.id(),
                 shown -> {
-                    if (shown.equals(books.references.get().reference(capture.ref()))) {
-                        accept(reference);
+                    if (shown.equals(books.references.get().reference(own.ref()))) {
+                        ifShown.run();
                     } else {
-                        conclude(
-                                ("%s doesn't show the capture %s of checkout %s, so it may be another account, and could"
-                                                + " move money twice; if its provider has only archived that, restart one node with"
-                                                + " --confirm-gateway=%s")
-                                        .formatted(
-                                                subject(),
-                                                capture.operation(),
-                                                capture.ref().owner(),
-                                                account));
+                        conclude(("%s doesn't show the %s %s of checkout %s, so it may be another account, and could"
+                                        + " move money twice; if its provider has only archived that, restart this node with"
+                                        + " --confirm-gateway=%s")
+                                .formatted(
+                                        subject(),
+                                        Json.name(own.ref().kind()),
+                                        own.id(),
+                                        own.ref().owner(),
+                                        account));
                     }
                 },
                 this::onFailure);
@@ -283,7 +305,8 @@ final class GatewayIdentity {
         return row.seq() + " " + row.reference();
     }
 
-    private void judgeByAddress(String first, Map<String, String> settings) {
+    /** If not, it has drawn the conclusion. */
+    private boolean isAtOwnAddress(Map<String, String> settings) {
         String answeredAt = isDeclared ? address : settings.get(addressSetting(place));
         String expected = answeredAt == null ? clusterSettings.founded(settings).get(place) : answeredAt;
         if (!GatewaySettings.isSame(expected, address)) {
@@ -292,19 +315,32 @@ final class GatewayIdentity {
             }
             conclude("no payment has settled at %s yet, so nothing shows that --gateway %s is the same gateway"
                     .formatted(expected, address));
-            return;
+            return false;
         }
         if (answeredAt == null) {
             // Another node may be claiming its own address, so nothing is sent until the cluster has chosen.
             configure.accept(addressSetting(place), expected);
+            hasShownHolds = true;
             fault = "";
             changed.run();
-            return;
+            return false;
         }
-        if (!first.isEmpty()) {
-            configure.accept(markSetting(place), first);
+        return true;
+    }
+
+    private void judgeByHolds(String first, String reference) {
+        Runnable pass = () -> {
+            hasShownHolds |= books.holds.canBeAsked();
+            if (!first.isEmpty()) {
+                configure.accept(markSetting(place), first);
+            }
+            accept(reference);
+        };
+        if (hasShownHolds) {
+            pass.run();
+        } else {
+            requireShown(books.holds, nameOf(address), pass, pass);
         }
-        conclude("");
     }
 
     private void conclude(String found) {

@@ -49,6 +49,7 @@ public final class GatewayWatch {
 
     private final Map<Integer, String> logged = new HashMap<>();
     private volatile boolean ticked;
+    private long reportedVersion;
 
     /** @param gateways this reactor's. It is asked only once the cluster is founded */
     public GatewayWatch(
@@ -57,26 +58,26 @@ public final class GatewayWatch {
             String self,
             GatewayLinks links,
             Supplier<Gateways> gateways,
-            BookedCaptures captures) {
+            BookedOperations captures,
+            BookedOperations holds) {
         this.clusterSettings = clusterSettings;
         this.reactor = reactor;
         this.self = self;
         this.links = links;
         this.gateways = gateways;
         books = new GatewayIdentity.Books(
-                captures, () -> new References(reactor.view().placement().clusterName()));
+                captures, holds, () -> new References(reactor.view().placement().clusterName()));
     }
 
     private void follow(GatewayEntry entry) {
         int place = entry.place();
         GatewayEntry before = followed.put(place, entry);
         if (before == null) {
-            HttpGateway.Endpoint link = links.to(place, reactor);
-            trials.add(new ClosingTrial(reactor, place, links, link));
+            trials.add(new ClosingTrial(reactor, place, links));
             var identity = new GatewayIdentity(
                     clusterSettings,
                     place,
-                    link,
+                    links.to(place, reactor),
                     links.flags().key(),
                     reactor.loop()::schedule,
                     books,
@@ -143,11 +144,16 @@ public final class GatewayWatch {
         boolean offers = offers(reactor);
         identities.forEach(identity -> identity.attend(settings, offers));
         ticked = true;
+        if (placement.version() != reportedVersion && roster.count() > 1) {
+            reportedVersion = placement.version();
+            report();
+        }
         if (offers) {
             roster.all().stream()
                     .filter(entry ->
                             !entry.isRetired() && identities.get(entry.place()).isProved())
-                    .forEach(entry -> trials.get(entry.place()).attend(entry));
+                    .forEach(entry -> trials.get(entry.place())
+                            .attend(entry, gateways.get().at(entry.place()).gateway()));
         }
         if (roster.count() > 1 && !StandbySetting.isOn(placement)) {
             boolean hasTurn =
@@ -192,6 +198,14 @@ public final class GatewayWatch {
     }
 
     private String faultOf(GatewayEntry entry) {
+        // Two names of one account show only once something has settled there.
+        AccountReader accounts = new AccountReader(reactor, links);
+        for (int earlier = 0; earlier < entry.place(); earlier++) {
+            if (accounts.recordedAt(entry.place()).isSurely(accounts.recordedAt(earlier))) {
+                return "it is the same account as gateway %s; drain and retire it"
+                        .formatted(GatewayRoster.of(reactor.view().newest()).nameAt(earlier));
+            }
+        }
         return links.keyOf(entry) == null
                 ? "the key of gateway " + entry.name()
                         + " was saved under another TPAY_CLUSTER_SECRET; give it again with `tpay gateways set`"

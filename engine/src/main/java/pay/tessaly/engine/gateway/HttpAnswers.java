@@ -27,7 +27,7 @@ final class HttpAnswers {
 
     /** An empty list names no call, so a closing's answer counts only if it repeats the key. */
     static boolean closes(byte[] body, String key) {
-        return JsonValue.parse(body).field("closed").text().equals(key);
+        return hasText(body, "closed", key);
     }
 
     static JsonValue field(byte[] body, String name, JsonValue.Kind kind) {
@@ -76,8 +76,12 @@ final class HttpAnswers {
 
     /** Any other 500 is a proxy's, and nothing is stored under the key. */
     static boolean isGatewaysOwnError(byte[] body) {
+        return hasText(body, "code", "internal_error");
+    }
+
+    private static boolean hasText(byte[] body, String name, String expected) {
         try {
-            return JsonValue.parse(body).field("code").text().equals("internal_error");
+            return JsonValue.parse(body).field(name).text().equals(expected);
         } catch (MalformedException _) {
             return false;
         }

@@ -26,6 +26,7 @@ import pay.tessaly.money.saga.OperationRef;
 /** Speaks the gateway protocol, to the simulator or to an adapter. */
 public final class HttpGateway implements Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
+    private static final long TRIAL_TIMEOUT_MS = 15_000;
     private static final long LOG_EVERY_NS = 5_000_000_000L;
     private static final String CHECK_ADDRESS =
             "; check its address and key: --gateway and TPAY_GATEWAY_KEY, or `tpay gateways`";
@@ -258,7 +259,23 @@ public final class HttpGateway implements Gateway {
         return pick(call, found);
     }
 
-    static Request closing(String key, String reference, String authorization) {
+    @Override
+    public void tryClosing(Consumer<Boolean> then) {
+        String key = references.reference(new OperationRef(OperationRef.Kind.AUTHORIZATION, "", "", 1));
+        endpoint.send(closing(key, key), TRIAL_TIMEOUT_MS, answer -> {
+            switch (answer.status()) {
+                case 200 -> {
+                    if (HttpAnswers.closes(answer.body(), key)) {
+                        then.accept(true);
+                    }
+                }
+                case 400, 403, 404, 405, 422, 501 -> then.accept(false);
+                default -> {}
+            }
+        });
+    }
+
+    private Request closing(String key, String reference) {
         return new Request(
                 "POST",
                 CLOSE_PATH,
@@ -273,7 +290,7 @@ public final class HttpGateway implements Gateway {
         List<String> succeeded = new ArrayList<>();
         exchange(
                 call.ref(),
-                closing(key, reference, authorization),
+                closing(key, reference),
                 body -> HttpAnswers.closes(body, key) ? pickAll(call, body, succeeded) : GatewayResult.Nothing.MISMATCH,
                 found -> then.accept(found, succeeded));
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.query.OpenHolds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
@@ -20,8 +21,13 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
         List<String> found = new ArrayList<>();
         if (page == DeadlineIndex.NO_PAGE) {
             sagas.forEachOpenSaga(saga -> {
-                if (found.isEmpty() && isHere(saga)) {
-                    found.add(saga.key());
+                // A starting node needs one whose hold is known.
+                if (found.size() < 2
+                        && isHere(saga)
+                        && (found.isEmpty()
+                                || (saga instanceof Checkout checkout
+                                        && !OpenHolds.holdOf(checkout).isEmpty()))) {
+                    found.addFirst(saga.key());
                 }
             });
         }

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.gateway.BookedCaptures;
+import pay.tessaly.engine.gateway.BookedOperations;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -15,13 +15,13 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.statement.Span;
 
 /** Finds a recent sale in the ledger's journal. That can only be read forward, so it reads ever earlier and longer periods. */
-public record JournalCaptures(Reactor reactor, int gateways) implements BookedCaptures {
+public record JournalCaptures(Reactor reactor, int gateways) implements BookedOperations {
     private static final long FIRST_PERIOD_MS = 60_000;
     private static final int GROWTH = 4;
     private static final int PAGE_ENTRIES = 1000;
 
     @Override
-    public void findNewest(int place, Consumer<Optional<Capture>> then, Runnable failed) {
+    public void find(int place, Consumer<Optional<Operation>> then, Runnable failed) {
         new Search(place, then, failed).read(0, 0);
     }
 
@@ -29,11 +29,11 @@ public record JournalCaptures(Reactor reactor, int gateways) implements BookedCa
         private final List<Shard> ledgers = reactor.view().placement().shards(ShardKinds.LEDGER);
         private final long nowMs = reactor.loop().wallMs();
         private final int place;
-        private final Consumer<Optional<Capture>> then;
+        private final Consumer<Optional<Operation>> then;
         private final Runnable failed;
         private Span period = new Span(nowMs - FIRST_PERIOD_MS, Long.MAX_VALUE);
 
-        Search(int place, Consumer<Optional<Capture>> then, Runnable failed) {
+        Search(int place, Consumer<Optional<Operation>> then, Runnable failed) {
             this.place = place;
             this.then = then;
             this.failed = failed;
@@ -51,10 +51,10 @@ public record JournalCaptures(Reactor reactor, int gateways) implements BookedCa
         }
 
         private void take(JournalPage page, int ledger) {
-            Optional<Capture> found = page.rows().reversed().stream()
+            Optional<Operation> found = page.rows().reversed().stream()
                     .map(row -> row.posted().entry())
                     .filter(this::isSaleHere)
-                    .map(sale -> new Capture(
+                    .map(sale -> new Operation(
                             new OperationRef(OperationRef.Kind.CAPTURE, sale.checkout(), sale.seller(), 1),
                             sale.operation()))
                     .findFirst();

@@ -8,10 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.OperationRef;
@@ -23,7 +24,8 @@ class GatewayIdentityTest {
 
     private final Map<String, String> settings =
             new HashMap<>(new GatewaySettings(List.of("founded"), 40_000, false).settings());
-    private Optional<BookedCaptures.Capture> booked = Optional.empty();
+    private Optional<BookedOperations.Operation> booked = Optional.empty();
+    private Optional<BookedOperations.Operation> held = Optional.empty();
     private boolean areBooksDown;
     private List<String> confirmed = List.of();
     private Response answer = Response.NO_ANSWER;
@@ -52,7 +54,7 @@ class GatewayIdentityTest {
                 then.accept(answer);
             }
         };
-        BookedCaptures captures = (_, then, failed) -> {
+        BookedOperations captures = (_, then, failed) -> {
             if (areBooksDown) {
                 failed.run();
             } else {
@@ -65,7 +67,7 @@ class GatewayIdentityTest {
                 endpoint,
                 "key",
                 (_, task) -> task.run(),
-                new GatewayIdentity.Books(captures, () -> new References("shop")),
+                new GatewayIdentity.Books(captures, (_, then, _) -> then.accept(held), () -> new References("shop")),
                 configure,
                 () -> {});
     }
@@ -85,7 +87,7 @@ class GatewayIdentityTest {
 
     private void book(String operation) {
         booked = Optional.of(
-                new BookedCaptures.Capture(new OperationRef(OperationRef.Kind.CAPTURE, "1", "a", 1), operation));
+                new BookedOperations.Operation(new OperationRef(OperationRef.Kind.CAPTURE, "1", "a", 1), operation));
     }
 
     private GatewayIdentity run(GatewayIdentity identity, Response given) {
@@ -179,19 +181,41 @@ class GatewayIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "gateways-at-one-host-swap-unnoticed", withExceptions = AssertionError.class)
-    void andAlsoIfNoneIsOnRecord() {
+    void withNoPathOnRecordAHoldTellsThemApart() {
         start("founded/a", EMPTY);
-        assertThat(start("founded/b", EMPTY).isProved()).isFalse();
+        hold();
+
+        assertThat(start("founded/b", EMPTY).fault()).contains("doesn't show the authorization au_1 of checkout 1");
     }
 
     @Test
-    @ExpectedToFail(value = "wrong-account-passes-identity", withExceptions = AssertionError.class)
     void anotherAccountAtTheSameAddressIsRefusedBeforeAnythingHasSettled() {
         start("founded", EMPTY);
-        assertThat(start("founded", page("1,op_1,capture,other:c:1:a:1,p,USD,5,t\n"))
+        hold();
+
+        assertThat(start("founded", page("1,au_1,capture,other:c:1:a:1,p,USD,5,t\n"))
                         .isProved())
                 .isFalse();
+        assertThat(settings).doesNotContainKey(GatewayIdentity.markSetting(0));
+    }
+
+    private void hold() {
+        held = Optional.of(
+                new BookedOperations.Operation(new OperationRef(OperationRef.Kind.AUTHORIZATION, "1", "", 1), "au_1"));
+    }
+
+    @Test
+    void soIsOneWhoseFirstRowsAreAlikeAndHaveNoReference() {
+        String fees = IntStream.rangeClosed(1, GatewayIdentity.FIRST_ROWS)
+                .mapToObj("%1$d,fe_%1$d,fee,,,USD,5,t\n"::formatted)
+                .collect(Collectors.joining());
+        start("founded", page(fees));
+        book("ca_1");
+
+        assertThat(start("founded", page(fees)).isProved()).isFalse();
+        assertThat(start("founded", page(fees + "101,ca_1,capture,shop:c:1:a:1,au_2,USD,5,t\n"))
+                        .isProved())
+                .isTrue();
     }
 
     @Test

@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.gateway.BookedCaptures.Capture;
+import pay.tessaly.engine.gateway.BookedOperations.Operation;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.query.JournalCaptures;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -30,21 +30,20 @@ class JournalCapturesTest {
             time.passMs(order < 2 ? 300_000 : 70_000);
         }
 
-        Capture newest = newestAt(0, 1).orElseThrow();
+        Operation newest = newestAt(0, 1).orElseThrow();
         var references = new References(world.placement().orElseThrow().clusterName());
         assertThat(newest.ref().owner()).isEqualTo("c2");
         assertThat(world.gateway().settlements())
-                .contains(newest.operation() + ",capture," + references.reference(newest.ref()));
+                .contains(newest.id() + ",capture," + references.reference(newest.ref()));
         assertThat(newestAt(GatewayNumber.BY_HASH.place("c0", 1000), 1000))
                 .map(capture -> capture.ref().owner())
                 .contains("c0");
     }
 
-    private Optional<Capture> newestAt(int place, int gateways) {
+    private Optional<Operation> newestAt(int place, int gateways) {
         Reactor reactor = world.anyMachine().node().reactors().getFirst();
-        List<Optional<Capture>> found = new ArrayList<>();
-        reactor.loop()
-                .execute(() -> new JournalCaptures(reactor, gateways).findNewest(place, found::add, Assertions::fail));
+        List<Optional<Operation>> found = new ArrayList<>();
+        reactor.loop().execute(() -> new JournalCaptures(reactor, gateways).find(place, found::add, Assertions::fail));
         assertThat(time.passUntil(() -> !found.isEmpty(), 10_000)).isTrue();
         return found.getFirst();
     }

@@ -1,0 +1,24 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import pay.tessaly.money.saga.OperationRef;
+
+/** The cluster's own record of one kind of operation that each gateway has made. No other account has those. */
+public interface BookedOperations {
+    /** @param id the gateway's */
+    record Operation(OperationRef ref, String id) {}
+
+    /**
+     * Finds one that the provider is unlikely to have archived. It answers once, on the reactor.
+     *
+     * @param then gets none if the books have none
+     * @param failed is run if the books can't be read now
+     */
+    void find(int place, Consumer<Optional<Operation>> then, Runnable failed);
+
+    /** False while some node's release lacks the query. */
+    default boolean canBeAsked() {
+        return true;
+    }
+}
