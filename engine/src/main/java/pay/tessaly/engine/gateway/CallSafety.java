@@ -400,8 +400,13 @@ final class CallSafety {
         }
     }
 
-    /** @param knownMs nothing was made until then */
-    private void allowReplay(long askedMs, long nowMs, long replayWindowMs, long knownMs) {
+    /**
+     * @param witnessedMs nothing was made until then. If every copy had been outwaited by then, that stays true, and in a brownout no
+     *     witness is fresh
+     */
+    private void allowReplay(long askedMs, long nowMs, long replayWindowMs, long witnessedMs) {
+        boolean staysTrue = profile.promisesBounds() && witnessedMs >= outwaitedMs();
+        long knownMs = staysTrue ? Math.max(witnessedMs, askedMs) : witnessedMs;
         if (!isVouched(knownMs + MAX_REPLAY_WINDOW_MS > nowMs)) {
             return;
         }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.fault.Restarts;
 
@@ -167,6 +168,31 @@ class GivenUpCallsTest extends DoubtWorld {
         time.passMs(32_000);
 
         assertThat(status(PAYOUT)).isEqualTo("paid");
+    }
+
+    /** The nodes see just what they see in that one, until a minute after the first request. */
+    @Test
+    void oneThatWasHeldUpAndStaysPendingBehindALaggingSearchIsMadeOnce() {
+        time.passMs(40_000);
+        breach("\"search_lag_ms\": 30000");
+        answer(DoubtWorld::isWrite, Response.NO_ANSWER);
+        payOut();
+        time.passMs(500);
+        Request first =
+                requests.stream().filter(DoubtWorld::isWrite).findFirst().orElseThrow();
+        String key = first.headers().get("idempotency-key");
+        world.machines().forEach(Machine::kill);
+        time.passMs(28_000);
+        heal();
+        in(
+                "\"async\": 1, \"latency_ms\": {\"p50\": 40000, \"p99\": 40000}",
+                () -> world.gateway().repeat(first, key));
+        answer(request -> key.equals(request.headers().get("idempotency-key")), STORED_ERROR);
+
+        world.machines().forEach(Machine::start);
+        time.passMs(90_000);
+
+        assertThat(made(OperationType.PAYOUT)).hasSize(1);
     }
 
     @Test
