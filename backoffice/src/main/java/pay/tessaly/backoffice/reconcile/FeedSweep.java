@@ -48,8 +48,8 @@ final class FeedSweep {
         laps.add(new Lap(NEWEST_ROWS, dueMs));
     }
 
-    /** Asks for the next page, if one is due and none is on its way. Returns whether it did. */
-    boolean fetch(Consumer<Settlements.Row> taker) {
+    /** Moves on to a lap that has one. None is due while another is on its way. */
+    boolean hasPageDue() {
         if (loop.nowMs() < dueMs) {
             return false;
         }
@@ -61,7 +61,6 @@ final class FeedSweep {
             laps.add(longer);
         }
         for (int left = laps.size(); left > 0; left--) {
-            turn = (turn + 1) % laps.size();
             Lap lap = laps.get(turn);
             if (lap.afterSeq >= Math.min(lap.lastSeq, end) && loop.nowMs() >= lap.nextMs) {
                 lap.nextMs = loop.nowMs() + LAP_EVERY_MS;
@@ -69,14 +68,17 @@ final class FeedSweep {
                 lap.lastSeq = end;
             }
             if (lap.afterSeq < Math.min(lap.lastSeq, end)) {
-                readOn(lap, taker);
                 return true;
             }
+            turn = (turn + 1) % laps.size();
         }
         return false;
     }
 
-    private void readOn(Lap lap, Consumer<Settlements.Row> taker) {
+    /** Asks for the page that is due. */
+    void fetch(Consumer<Settlements.Row> taker) {
+        Lap lap = laps.get(turn);
+        turn = (turn + 1) % laps.size();
         dueMs = Long.MAX_VALUE;
         Consumer<String> pause = _ -> dueMs = loop.nowMs() + AFTER_FAILURE_MS;
         feed.read(

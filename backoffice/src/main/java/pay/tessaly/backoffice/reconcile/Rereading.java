@@ -6,8 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.engine.admission.CallCounts;
-import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.References;
@@ -38,7 +36,7 @@ final class Rereading {
     private final References references;
     private final OtherShards shards;
     private final FeedSweep sweep;
-    private final ArrayDeque<Settlements.Row> unread = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> unread = new ArrayDeque<>();
     private final Map<ReconcileCommand, OperationRef> untold = new LinkedHashMap<>();
 
     /** The seqs of rows whose failures it has found. It only saves work. */
@@ -61,34 +59,30 @@ final class Rereading {
     void tick() {
         untold.entrySet().removeIf(each -> shards.forward(each.getKey(), each.getValue()));
         dueMs = Math.max(dueMs, loop.nowMs() - MOST_SAVED_MS);
-        while (dueMs <= loop.nowMs() && unanswered + untold.size() < MOST_UNANSWERED && hasSpareRate()) {
-            Settlements.Row row = unread.poll();
-            if (row == null && !sweep.fetch(unread::add)) {
-                return;
-            }
-            if (row == null || read(row)) {
-                dueMs += (long) (1000 / perS);
-                CallCounts request = new CallCounts();
-                request.add(CallCounts.Count.OUT_OF_TURN, Priority.POLL, 1);
-                gateway.budget().report(request, loop.nowMs());
+        while (dueMs <= loop.nowMs()
+                && unanswered + untold.size() < MOST_UNANSWERED
+                && (!unread.isEmpty() || sweep.hasPageDue())
+                && gateway.budget().takeIdleTurn(loop.nowMs())) {
+            dueMs += (long) (1000 / perS);
+            if (unread.isEmpty()) {
+                sweep.fetch(this::consider);
+            } else {
+                unread.remove().run();
             }
         }
     }
 
-    private boolean hasSpareRate() {
-        return gateway.budget().sparePollsPerS() > 0;
-    }
-
-    /** Returns whether it made a request. */
-    private boolean read(Settlements.Row row) {
+    private void consider(Settlements.Row row) {
         OperationRef ref = references.parse(row.reference());
-        if (ref == null
-                || row.type().isLateFact()
-                || row.type().isFailure()
-                || row.type().failure() != Movement.Type.failureOf(ref.kind())
-                || failed.contains(row.seq())) {
-            return false;
+        if (ref != null
+                && !row.type().isLateFact()
+                && row.type().failure() == Movement.Type.failureOf(ref.kind())
+                && !failed.contains(row.seq())) {
+            unread.add(() -> read(row, ref));
         }
+    }
+
+    private void read(Settlements.Row row, OperationRef ref) {
         unanswered++;
         gateway.gateway().readAny(ref, row.movement().id(), answer -> {
             unanswered--;
@@ -100,7 +94,6 @@ final class Rereading {
                 }
             }
         });
-        return true;
     }
 
     private void pace(GatewayResult answer) {

@@ -128,6 +128,14 @@ public final class GatewayBudget {
                 : 0;
     }
 
+    /** Takes a turn that no call is waiting for, if there is one. */
+    public synchronized boolean takeIdleTurn(long nowMs) {
+        advance(nowMs);
+        boolean isIdle = queue.isEmpty() && tokens.hasToken();
+        tokens.take(isIdle ? 1 : 0);
+        return isIdle;
+    }
+
     /** Takes what one reactor has counted. */
     public synchronized void report(CallCounts counts, long nowMs) {
         advance(nowMs);

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
@@ -103,6 +104,10 @@ class InheritedCallsTest {
         assertThat(sales)
                 .map(sale -> world.client().get(sale).path("status").asString())
                 .containsOnly("completed");
+        // Settled captures are read again whoever leads, and no look-up reads one.
+        world.gateway().operations().stream()
+                .filter(settled -> settled.type() == OperationType.CAPTURE)
+                .forEach(settled -> successorsRequests.removeIf((LOOK_UP + '/' + settled.id())::equals));
     }
 
     private long count(String path) {

@@ -102,7 +102,8 @@ class SpareHoldsTest extends DoubtWorld {
     void closingItsKeysEndsAWatchAtOnce() {
         doubleHolds(1);
         breach("\"search_lag_ms\": 3600000");
-        declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
+        declare(GatewayProfile.STANDARD.with(
+                Set.of(GatewayProfile.Feature.CLOSES_KEYS, GatewayProfile.Feature.FAILURE_ROWS)));
         crashLeaders();
         time.passMs(40_000);
         assertThat(spareHolds()).isZero();
