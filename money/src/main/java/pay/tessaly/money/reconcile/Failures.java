@@ -80,9 +80,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
     /** Returns whether a side that found no match belongs to a failure, and so is no break. */
     boolean explain(Difference found, long nowMs) {
         if (found.inLedger() == null && found.either().type().isFailure()) {
-            boolean isSecondRow = found.cause() == Difference.Cause.DUPLICATE
-                    && state.failureRows().areKept();
-            return !isSecondRow && state.compareWithBookedFailure(found, nowMs);
+            return !isSecondRow(found) && state.compareWithBookedFailure(found, nowMs);
         }
         Declines.Saved saved = savedOf(found);
         if (saved == null) {
@@ -100,6 +98,11 @@ record Failures(Reconciliation state) implements Declines.Booker {
         state.countOnBothSides(found.either());
         takeRow(decline, found, nowMs);
         return true;
+    }
+
+    /** For a failure's row. The booking of that failure doesn't explain it. */
+    boolean isSecondRow(Difference row) {
+        return row.cause() == Difference.Cause.DUPLICATE && state.failureRows().areKept();
     }
 
     Declines.@Nullable Saved savedOf(Difference found) {

@@ -349,7 +349,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     /** No row will bring it into the totals, unless one has done so as a break. */
     private void countFailure(Movement failure, OperationName name, GatewayNumber gateway, long nowMs) {
         Difference row = keepsDeclines() ? breaks.lackingRecord(failure, name, gateway) : null;
-        if (row == null) {
+        if (row == null || failures.isSecondRow(row)) {
             countOnBothSides(failure);
         } else {
             raise(

@@ -70,6 +70,19 @@ class ForeignRowsTest extends DoubtWorld {
         assertBooks(1400, 1);
     }
 
+    @Test
+    void aFailuresSecondRowIsABreakThoughItsCallWasAnsweredAsDeclined() {
+        in("\"decline_payout\": 1", this::payOut);
+        String row = "%s,payout%%s,%s:p:a:p:1,,USD,100,t"
+                .formatted(
+                        world.gateway().operations().getLast().id(),
+                        world.placement().orElseThrow().clusterName());
+
+        addRow(row.formatted("_failure"), row.formatted("_failure"), row.formatted(""));
+
+        assertBooks(1600, 1);
+    }
+
     private void settleADeclinedPayout() {
         world.gateway()
                 .rewriteAnswers((request, answer) -> isWrite(request)
@@ -92,9 +105,15 @@ class ForeignRowsTest extends DoubtWorld {
         assertThat(status.path("open_breaks").asInt()).isEqualTo(openBreaks);
     }
 
-    private void addRow(String afterSeq) {
-        String feed = world.gateway().settlements();
-        world.gateway().intercept(request -> pageOf(feed + feed.lines().count() + ',' + afterSeq + '\n', request));
+    private void addRow(String... afterSeqs) {
+        StringBuilder feed = new StringBuilder(world.gateway().settlements());
+        for (String afterSeq : afterSeqs) {
+            feed.append(feed.toString().lines().count())
+                    .append(',')
+                    .append(afterSeq)
+                    .append('\n');
+        }
+        world.gateway().intercept(request -> pageOf(feed.toString(), request));
         time.passMs(30_000);
     }
 
