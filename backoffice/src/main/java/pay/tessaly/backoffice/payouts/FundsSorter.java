@@ -13,25 +13,30 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewaySettings;
+import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Misplaced;
+import pay.tessaly.money.reconcile.MisplacedRows;
 import pay.tessaly.money.saga.Reply;
 
-/** Has a ledger shard sort its older entries by gateway. Where an entry doesn't tell, the checkout shard that booked its row does. */
+/** Has a ledger shard sort its older entries by gateway. Where an entry doesn't tell, the checkout shard that booked its row does, or the feeds. */
 final class FundsSorter {
     private final Reactor reactor;
     private final int shard;
     private final GatewayFunds funds;
     private final Consumer<FinanceCommand> propose;
     private final Set<Integer> shardsRead = new HashSet<>();
+    private final RowOrigins origins;
     private List<Misplaced> found = List.of();
     private int shardAsked;
     private int readUpTo;
     private boolean asking;
 
-    FundsSorter(Reactor reactor, int shard, GatewayFunds funds, Consumer<FinanceCommand> propose) {
+    FundsSorter(
+            Reactor reactor, int shard, GatewayFunds funds, List<Settlements> feeds, Consumer<FinanceCommand> propose) {
+        origins = new RowOrigins(reactor, feeds);
         this.reactor = reactor;
         this.shard = shard;
         this.funds = funds;
@@ -44,7 +49,11 @@ final class FundsSorter {
                     GatewaySettings.count(reactor.view().newest().settings())));
         }
         if (funds.mayHaveMisplaced() && !asking && !askNext()) {
-            propose.accept(new FinanceCommand.MoveMisplaced(found));
+            List<Misplaced> byFeeds = origins.find();
+            if (byFeeds != null) {
+                propose.accept(new FinanceCommand.MoveMisplaced(
+                        Misplaced.sum(Stream.concat(found.stream(), byFeeds.stream()))));
+            }
         }
     }
 
@@ -69,6 +78,7 @@ final class FundsSorter {
         if (answer instanceof Answer.Ok ok) {
             Decoder page = Reply.valueOf(ok.body());
             found = Misplaced.sum(Stream.concat(found.stream(), page.list(Misplaced::read).stream()));
+            page.list(MisplacedRows.Unplaced::read).forEach(origins::seek);
             readUpTo = page.count();
             if (readUpTo == 0) {
                 shardsRead.add(shardAsked);

@@ -36,6 +36,9 @@ public final class FundsTicket {
     private final long giveUpMs;
     private boolean isHeld;
 
+    /** Until then, it has kept its place without a gap since it last asked what is ahead. */
+    private long keptUntilMs = Long.MAX_VALUE;
+
     public FundsTicket(Reactor reactor, int shard, String currency, long amount) {
         this.reactor = reactor;
         this.shard = shard;
@@ -55,6 +58,15 @@ public final class FundsTicket {
      * @param then gets the other shards' holdings, or null if they aren't known in time
      */
     public void read(String seller, Consumer<@Nullable Holdings> then) {
+        readInTurn(seller, holdings -> then.accept(hasKeptPlace() ? holdings : null));
+    }
+
+    /** If not, another payout may have been let through that a reading lacks. */
+    boolean hasKeptPlace() {
+        return reactor.loop().nowMs() <= keptUntilMs;
+    }
+
+    private void readInTurn(String seller, Consumer<@Nullable Holdings> then) {
         ask(
                 () -> then.accept(null),
                 ahead -> OtherHoldings.read(reactor, shard, currency, elsewhere -> {
@@ -77,7 +89,7 @@ public final class FundsTicket {
                                     ? unlessContested(Reply.valueOf(ok.body()), elsewhere, ahead)
                                     : null;
                             if (safe == null) {
-                                reactor.loop().schedule(POLL_MS, () -> read(seller, then));
+                                reactor.loop().schedule(POLL_MS, () -> readInTurn(seller, then));
                             } else {
                                 then.accept(safe);
                             }
@@ -114,7 +126,7 @@ public final class FundsTicket {
             isHeld = true;
             renewLater();
         }
-        send(amount, answer -> {
+        send(amount, false, answer -> {
             if (answer instanceof Answer.Ok ok && reactor.loop().nowMs() < giveUpMs) {
                 ahead.accept(Reply.valueOf(ok.body()).number());
             } else {
@@ -126,7 +138,7 @@ public final class FundsTicket {
     private void renewLater() {
         reactor.loop().schedule(RENEW_MS, () -> {
             if (isHeld && reactor.loop().nowMs() < giveUpMs + WRITE_MS) {
-                send(amount, _ -> {});
+                send(amount, true, _ -> {});
                 renewLater();
             }
         });
@@ -138,18 +150,25 @@ public final class FundsTicket {
         }
         if (isOver.getAsBoolean()) {
             isHeld = false;
-            send(0, _ -> {});
+            send(0, false, _ -> {});
         } else {
             reactor.loop().schedule(POLL_MS, () -> leaveWhen(isOver));
         }
     }
 
-    private void send(long wanted, Consumer<Answer> then) {
+    private void send(long wanted, boolean isRenewal, Consumer<Answer> then) {
         int home = reactor.view()
                 .newest()
                 .shards(ShardKinds.LEDGER)
                 .get(Finance.HOME)
                 .id();
-        reactor.router().read(home, new Query.OfFinance(FinanceQuery.queue(id, currency, wanted)), 0, then);
+        long sentMs = reactor.loop().nowMs();
+        reactor.router()
+                .read(home, new Query.OfFinance(FinanceQuery.queue(id, currency, wanted, isRenewal)), 0, answer -> {
+                    if (answer instanceof Answer.Ok && (!isRenewal || hasKeptPlace())) {
+                        keptUntilMs = sentMs + FinanceQuery.PLACE_KEPT_MS;
+                    }
+                    then.accept(answer);
+                });
     }
 }

@@ -11,6 +11,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.leader.RunGate;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -61,13 +62,14 @@ public final class RunDriver {
     private boolean asking;
     private boolean ended;
 
-    public RunDriver(Reactor reactor, Leader leader, int shard, Finance finance, RunGate gate) {
+    public RunDriver(
+            Reactor reactor, Leader leader, int shard, Finance finance, List<Settlements> feeds, RunGate gate) {
         this.reactor = reactor;
         this.leader = leader;
         this.shard = shard;
         this.finance = finance;
         this.gate = gate;
-        sorter = new FundsSorter(reactor, shard, finance.gatewayFunds(), this::propose);
+        sorter = new FundsSorter(reactor, shard, finance.gatewayFunds(), feeds, this::propose);
         courier = new NoticeCourier(reactor, leader.gate(), finance.notices(), this::propose);
     }
 

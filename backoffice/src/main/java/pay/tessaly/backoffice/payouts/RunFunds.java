@@ -47,7 +47,7 @@ final class RunFunds {
         var ticket = new FundsTicket(reactor, shard, sweep.currency(), ANY_AMOUNT);
         leave = () -> ticket.leaveWhen(() -> true);
         Consumer<@Nullable Holdings> take = sum -> {
-            latest = sum == null ? null : new Reading(sum, queues && isNext);
+            latest = sum == null || !ticket.hasKeptPlace() ? null : new Reading(sum, queues && isNext);
             boolean isOnTurn = latest != null && latest.isOnTurn;
             dueMs = reactor.loop().nowMs() + (isOnTurn && takesTurns ? 0 : everyMs);
             if (isOnTurn) {

@@ -33,7 +33,7 @@ public final class LedgerLeader extends SagaLeader {
     private final LedgerDuties duties;
     private final TimedReleases releases;
     private final LedgerScreen screen;
-    private final PayoutQueue queue = new PayoutQueue();
+    private final PayoutQueue queue = new PayoutQueue(context.reactor().loop().nowMs());
     private final Runnable stopMeasuring;
 
     public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {

@@ -51,9 +51,16 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         }
     }
 
-    /** Takes or keeps a place among the payouts that are choosing their gateways. An amount of 0 gives it up. */
-    public static FinanceQuery queue(String ticket, String currency, long amount) {
-        return new FinanceQuery(Subject.QUEUE, currency, ticket, amount, 0);
+    /** A place in the {@link #queue} is renewed several times in this time, unless its node has died. */
+    public static final long PLACE_KEPT_MS = 1500;
+
+    /**
+     * Takes or keeps a place among the payouts that are choosing their gateways. An amount of 0 gives it up.
+     *
+     * @param isRenewal its sender goes on by an earlier answer, which another leader may have given. It is sent as a limit of 1
+     */
+    public static FinanceQuery queue(String ticket, String currency, long amount, boolean isRenewal) {
+        return new FinanceQuery(Subject.QUEUE, currency, ticket, amount, isRenewal ? 1 : 0);
     }
 
     @Override

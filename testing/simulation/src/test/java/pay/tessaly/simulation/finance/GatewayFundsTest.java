@@ -1,15 +1,19 @@
 package pay.tessaly.simulation.finance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
@@ -88,12 +92,52 @@ class GatewayFundsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "old-outside-rows-count-at-first-gateway", withExceptions = AssertionError.class)
     void aRowThatRelease03BookedCountsAtItsOwnGateway() {
         var shop = new TwoPayers(FeatureLevel.V0_3, World::addGateway);
         shop.addRow(2, "bank-transfers", 500);
         shop.restartAll();
         assertThat(shop.heldAt(2)).isEqualTo(500);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_3", "V0_4"})
+    void soDoesTheBreakOfAnOutsideRow(FeatureLevel release) {
+        var shop = new TwoPayers(release, World::addGateway);
+        byte[] payout = """
+                {"reference": "other", "destination": "x", "amount": 70, "currency": "USD", "metadata": {"payout": "p"}}""".getBytes(UTF_8);
+        shop.gateway(2).repeat(new Request("POST", "/v1/payouts", Headers.NONE, payout), "other");
+        shop.addRow(1, "bank-transfers", 500);
+
+        shop.restartAll();
+
+        assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(500L, -70L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 80, 120, 160, 200, 240, 280, 320, 400})
+    void payoutsThatStraddleAChangeOfTheHomeLeaderOverdrawNone(int afterMs) {
+        var shop = new TwoPayers();
+        for (String seller : SELLERS) {
+            shop.sell(1, seller, 1000);
+        }
+        shop.addRow(1, "bank-transfers", -11_000);
+        shop.addRow(2, "bank-transfers", 11_000);
+        shop.world.wires().setDistance((_, _) -> 15);
+        int home = shop.world
+                .placement()
+                .orElseThrow()
+                .shards(ShardKinds.LEDGER)
+                .getFirst()
+                .id();
+        Machine leader = shop.world.machines().stream()
+                .filter(each -> each.leads(home))
+                .findFirst()
+                .orElseThrow();
+        shop.time.afterMs(afterMs, leader::kill);
+
+        payAllAtOnce(shop);
+
+        assertThat(List.of(shop.payoutsAt(1).size(), shop.payoutsAt(2).size())).containsExactly(1, 11);
     }
 
     private static void payAllAtOnce(TwoPayers shop) {
