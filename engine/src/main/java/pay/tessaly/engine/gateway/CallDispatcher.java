@@ -253,8 +253,17 @@ public final class CallDispatcher {
             inFlightCall.end(false);
             leader.propose(Command.settle(new Outcome(ref, Outcome.Result.KEY_DEAD, "")));
         } else if (inFlightCall != null) {
-            inFlightCall.overtakeCopy();
+            overtakeCopy(inFlightCall);
             inFlightCall.hurry();
+        }
+    }
+
+    /** Bars a copy that is on its way, if the gateway can. What it made is found out as usual. */
+    private void overtakeCopy(InFlightCall call) {
+        Gateway gateway = call.scheduler.gateway();
+        if (call.isSending() && mayMake(call) && gateway.profile().has(GatewayProfile.Feature.CLOSES_KEYS)) {
+            long askedMs = loop.nowMs();
+            gateway.closeKey(call.call(), (answer, _) -> call.scheduler.observeUnqueued(answer, askedMs));
         }
     }
 

@@ -181,16 +181,6 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
     }
 
-    /** Bars a copy that is on its way and no longer wanted, if the gateway can. What it made is found out as usual. */
-    void overtakeCopy() {
-        if (isSending()
-                && dispatcher.mayMake(this)
-                && scheduler.gateway().profile().has(GatewayProfile.Feature.CLOSES_KEYS)) {
-            long sentMs = dispatcher.loop().nowMs();
-            scheduler.gateway().closeKey(call(), (answer, _) -> scheduler.observeUnqueued(answer, sentMs));
-        }
-    }
-
     CallProgress progress() {
         long leftMs = activity == Activity.PAUSED
                 ? Math.max(0, pauseEndMs - dispatcher.loop().nowMs())
