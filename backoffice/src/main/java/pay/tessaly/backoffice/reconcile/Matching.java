@@ -69,20 +69,6 @@ final class Matching {
     /** A round that has booked so many fees and transfers waits while the outbox has so many entries. Checkouts need the rest of it. */
     private static final int MANY_ENTRIES = 4000;
 
-    /** What a gateway's decline is worth against the row of the same operation. */
-    enum Decline {
-        /** The operation failed after it had settled, so the two cancel out. */
-        CONFIRMED,
-        /** The row is a break, unless the failure's row comes. */
-        NEEDS_ROW,
-        UNKNOWN
-    }
-
-    /** It is asked again in each round, for as long as the row waits. */
-    interface DeclineJudge {
-        Decline judge(int place, OperationRef ref, String operation);
-    }
-
     private final ShardHistory history;
     private final Books books;
     private final Reconciliation state;
@@ -96,7 +82,7 @@ final class Matching {
     private final RowTicker ticker;
 
     private Consumer<OperationRef> onOpenSaga = _ -> {};
-    private DeclineJudge declines = (_, _, _) -> Decline.CONFIRMED;
+    private DeclineJudge declines = (_, _, _) -> DeclineJudge.Worth.CONFIRMED;
     private long turnMs;
     private long straggleAfterMs = STRAGGLE_AFTER_MS;
     private long matched;
@@ -529,14 +515,14 @@ final class Matching {
             return false;
         }
         Settlements.Row row = straggler.row;
-        Decline decline = ref != null && state.failureRows().isLackingFor(row.movement(), ref)
+        DeclineJudge.Worth decline = ref != null && state.failureRows().isLackingFor(row.movement(), ref)
                 ? declines.judge(keys.gatewayOf(row), ref, row.movement().id())
-                : Decline.CONFIRMED;
-        if (decline == Decline.UNKNOWN) {
+                : DeclineJudge.Worth.CONFIRMED;
+        if (decline == DeclineJudge.Worth.UNKNOWN) {
             leaveOpen(straggler);
             return false;
         }
-        if (decline == Decline.NEEDS_ROW) {
+        if (decline == DeclineJudge.Worth.NEEDS_ROW) {
             straggler.declinedMs = Math.min(straggler.declinedMs, turnMs);
             return isOverdue(straggler, straggler.declinedMs)
                     && !rows.has(row.with(row.movement().failure(), row.gateway()))

@@ -14,7 +14,7 @@ import pay.tessaly.money.saga.OperationRef;
  * Asks a gateway about the operations that it has declined, and whose rows are in its feed all the same. Without rows for failures, only
  * that tells a success that failed late from a decline that was wrong.
  */
-final class SettledDeclines implements Matching.DeclineJudge {
+final class SettledDeclines implements DeclineJudge {
     private static final long PAUSE_MS = 2000;
 
     /** One answer without the operation may be a stray. */
@@ -23,7 +23,7 @@ final class SettledDeclines implements Matching.DeclineJudge {
     private static final int MOST_UNANSWERED = 16;
 
     private static final class Question {
-        Matching.Decline verdict = Matching.Decline.UNKNOWN;
+        Worth verdict = Worth.UNKNOWN;
         long dueMs = Long.MIN_VALUE;
         int denials;
     }
@@ -39,14 +39,14 @@ final class SettledDeclines implements Matching.DeclineJudge {
     }
 
     @Override
-    public Matching.Decline judge(int place, OperationRef ref, String operation) {
+    public Worth judge(int place, OperationRef ref, String operation) {
         Gateway gateway = gateways.at(place).gateway();
         if (gateway.profile().has(GatewayProfile.Feature.FAILURE_ROWS)) {
-            return Matching.Decline.NEEDS_ROW;
+            return Worth.NEEDS_ROW;
         }
         OperationName name = OperationName.of(ref, operation);
         Question question = questions.computeIfAbsent(name, _ -> new Question());
-        if (question.verdict == Matching.Decline.CONFIRMED) {
+        if (question.verdict == Worth.CONFIRMED) {
             questions.remove(name);
         } else if (loop.nowMs() >= question.dueMs && unanswered < MOST_UNANSWERED) {
             question.dueMs = Long.MAX_VALUE;
@@ -60,9 +60,9 @@ final class SettledDeclines implements Matching.DeclineJudge {
         unanswered--;
         question.dueMs = loop.nowMs() + PAUSE_MS;
         if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
-            question.verdict = Matching.Decline.CONFIRMED;
+            question.verdict = Worth.CONFIRMED;
         } else if (answer.isSuccess() || (answer.isAnswer() && ++question.denials >= MOST_DENIALS)) {
-            question.verdict = Matching.Decline.NEEDS_ROW;
+            question.verdict = Worth.NEEDS_ROW;
         }
     }
 }
