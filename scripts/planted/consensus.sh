@@ -5,7 +5,7 @@
 plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
 plant one-report elections replica/RestartRule 'abandoned.contains(peer))' 'true)'
 plant no-peer-term close-calls replica/RestartRule 'log.raiseTerm(each.term)' '{}'
-plant no-nonce close-calls-0.4 replica/RestartRule 'report.nonce != nonce || ' ''
+plant no-nonce close-calls-0.4 replica/RestartRule 'report.nonce() != nonce || ' ''
 plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isBefore(floor)' false
 plant vote-not-spent close-calls raft/LogAdapter '.setVotedFor(self)' ''
 
@@ -15,12 +15,12 @@ plant leaving-excuses absences store/QuorumMark ' && absence.stage == Stage.OUT'
 plant out-acks-count absences raft/Replication 'if (!member.counts(from)) {' 'if (false) {' '!member.counts(to)' false
 plant out-vote-counts absences raft/Voting ' && owner.counts(voter)' ''
 plant out-stands absences raft/Voting 'owner.counts(member.replicaId()) && ' ''
-plant own-disk-excuses absences replica/RestartRule 'report.mark.saysOut(peer)' '(report.mark.saysOut(peer) || log.mark().saysOut(peer))'
+plant own-disk-excuses absences replica/RestartRule 'report.mark().saysOut(peer)' '(report.mark().saysOut(peer) || log.mark().saysOut(peer))'
 plant in-without-returning absences store/QuorumMark 'with(absence.at(Stage.RETURNING))' 'without(absence.replicaId)'
 plant new-host-unchecked absences replica/RestartRule 'return movingIn' 'return false'
 plant witness-out absences replica/ReplicaHandoff '!handoffState.mark().excludes(each)' true
 plant old-host-out absences replica/Export '!store.log().mark().excludes(replicaId)' true
-plant out-never-excuses dead-peer replica/RestartRule 'report.mark.saysOut(peer)' false
+plant out-never-excuses dead-peer replica/RestartRule 'report.mark().saysOut(peer)' false
 plant copy-forgets-mark dead-peer store/Checkpoint 'checkpoint.log.appliedMark = QuorumMark.read(in);' ''
 plant stop-unprepared dead-peer replica/Departure '!released.contains(replica.shard())' false
 

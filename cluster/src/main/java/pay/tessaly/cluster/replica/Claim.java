@@ -29,7 +29,7 @@ final class Claim {
     private final Reactor reactor;
     private final ShardLog log;
     private final int replicaId;
-    private final Map<Integer, RestartRule.Report> answers = new TreeMap<>();
+    private final Map<Integer, Report> answers = new TreeMap<>();
     private long own;
     private long predecessor;
 
@@ -71,13 +71,13 @@ final class Claim {
      * Takes an answer to a probe from before the claim, and makes the claim once it is likely to succeed. No safety rests on that.
      * It only keeps a newcomer that few of its peers accept from unseating a holder that serves.
      */
-    void onAnswer(int from, RestartRule.Report report, Shard shard, IntPredicate isAbandoned) {
+    void onAnswer(int from, Report report, Shard shard, IntPredicate isAbandoned) {
         answers.put(from, report);
         boolean lacksNobody = shard.peers(replicaId)
                 .allMatch(peer -> answers.containsKey(peer)
                         || isAbandoned.test(peer)
                         || report.mark().saysOut(peer));
-        boolean allAreStarting = answers.values().stream().noneMatch(RestartRule.Report::vouches);
+        boolean allAreStarting = answers.values().stream().noneMatch(Report::vouches);
         if (lacksNobody || answers.size() + (allAreStarting ? 1 : 0) >= shard.majority()) {
             predecessor = log.claim(replicaId);
             renew();

@@ -58,7 +58,7 @@ final class Probes {
     }
 
     /** @param via the replica that passed the probe on, or {@link Shard#NO_REPLICA_ID} */
-    void answer(int asker, int via, RestartRule.Report report) {
+    void answer(int asker, int via, Report report) {
         if (via == Shard.NO_REPLICA_ID) {
             peers.send(asker, Kind.REPORT, report);
         } else {

@@ -34,73 +34,14 @@ import pay.tessaly.cluster.store.ShardLog;
  *
  * <p>There are two ways past a silent peer. The furthest fresh report may say that it is out: see {@link QuorumMark}. Its own log
  * can't excuse a peer, since an old disk may say that one is out which has long returned. Nor can peers that are starting too, since
- * all their disks may be old. Or a leader commits a new entry
- * without either of them, which takes a group of five: see {@link FloorOffers}.
+ * all their disks may be old. And a running peer may have been replaced unawares, so its word helps only a group that still has a
+ * majority for its last commit. Or a leader commits a new entry without either of them, which takes a group of five: see
+ * {@link FloorOffers}.
  *
  * <p>If most disks are old, none of this can tell. An archive can: unless a peer is known to be up to date, some log must reach the
  * {@link ArchiveFloor}.
  */
 final class RestartRule {
-    /**
-     * @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk
-     * @param vouches whether it has reached its floor since it started. Below V0_6, only told in a cluster with an archive
-     * @param isUnsaved whether the asker's {@link Claim} has yet to reach its disk
-     * @param isOld whether its folder is known to be an old copy, and it has yet to reach its floor. Since V0_6
-     */
-    record Report(
-            long nonce,
-            int term,
-            LogPosition last,
-            boolean damaged,
-            boolean vouches,
-            boolean isUnsaved,
-            boolean isOld,
-            QuorumMark mark)
-            implements Encodable {
-        private static final int VOUCHES = 1;
-        private static final int UNSAVED = 2;
-        private static final int OLD = 3;
-
-        Report(long nonce, int term, LogPosition last, boolean damaged, QuorumMark mark) {
-            this(nonce, term, last, damaged, false, false, false, mark);
-        }
-
-        Report vouching() {
-            return new Report(nonce, term, last, damaged, true, isUnsaved, isOld, mark);
-        }
-
-        Report unsaved() {
-            return new Report(nonce, term, last, damaged, vouches, true, isOld, mark);
-        }
-
-        @Override
-        public void write(Encoder out) {
-            last.write(out.number(nonce).number(term));
-            mark.write(TaggedFields.writeIfAny(out.flag(damaged))
-                    .flag(VOUCHES, vouches)
-                    .flag(UNSAVED, isUnsaved)
-                    .flag(OLD, isOld)
-                    .end());
-        }
-
-        static Report read(Decoder in) {
-            long nonce = in.number();
-            int term = in.count();
-            LogPosition last = LogPosition.read(in);
-            boolean damaged = in.flag();
-            var more = TaggedFields.readIfAny(in, OLD);
-            return new Report(
-                    nonce,
-                    term,
-                    last,
-                    damaged,
-                    more.flag(VOUCHES),
-                    more.flag(UNSAVED),
-                    more.flag(OLD),
-                    QuorumMark.read(in));
-        }
-    }
-
     /** Puts a forced start beyond any term that the abandoned replica and an old disk's lost votes can have reached. */
     private static final int FORCED_TERMS = 1000;
 
@@ -123,6 +64,7 @@ final class RestartRule {
     private Supplier<@Nullable LogPosition> archiveEnd = () -> LogPosition.EMPTY;
     private BooleanSupplier isFolderOld = () -> false;
     private BooleanSupplier doubtsDisks = () -> false;
+    private IntPredicate isRunning = _ -> false;
     private boolean isSeatForced;
     private boolean isBehindArchive;
     private boolean hasPaused;
@@ -173,12 +115,17 @@ final class RestartRule {
     }
 
     /**
-     * @param doubts whether peers say if they vouch, and no archive shows what old disks lack
+     * @param doubts whether no archive shows what old disks lack
      * @param isOld whether this node's folder is known to have gone back
      */
     void doubtDisks(BooleanSupplier doubts, BooleanSupplier isOld) {
         doubtsDisks = doubts;
         isFolderOld = isOld;
+    }
+
+    /** @param takesPart stands in for the word of a peer whose level is too old for it to say that it vouches */
+    void believe(IntPredicate takesPart) {
+        isRunning = takesPart;
     }
 
     /** Whether it is halted since no log that it knows of has all that the archive has. */
@@ -218,12 +165,12 @@ final class RestartRule {
      * A leader may hold acknowledgements of entries that it has yet to sync, and commit them later, so it counts those. Any other
      * replica has vouched for none of them, and may never get them onto its disk.
      */
-    Report report(long askedWith, boolean leads) {
+    Report report(long askedWith, boolean leads, Report.Standing standing) {
         ShardLog.End end = leads ? log.end() : log.syncedEnd();
-        return new Report(askedWith, log.term(), end.last(), isDamaged(), false, false, isOld(), end.mark());
+        return new Report(askedWith, log.term(), end.last(), isDamaged(), standing, end.mark());
     }
 
-    private boolean isOld() {
+    boolean isOld() {
         return !hasReachedFloor() && isFolderOld.getAsBoolean();
     }
 
@@ -236,12 +183,12 @@ final class RestartRule {
     private boolean isLossCovered() {
         return log.lost().equals(LogPosition.EMPTY)
                 || (hasEnoughReports()
-                        && reports.values().stream().anyMatch(report -> !report.last.isBefore(log.lost())));
+                        && reports.values().stream().anyMatch(report -> !report.last().isBefore(log.lost())));
     }
 
     /** @param mayHaveLostData false while the cluster or the shard is being founded */
     void onReport(int replicaId, Report report, boolean mayHaveLostData) {
-        if (report.nonce != nonce || hasReachedFloor()) {
+        if (report.nonce() != nonce || hasReachedFloor()) {
             return;
         }
         reports.put(replicaId, report);
@@ -252,8 +199,7 @@ final class RestartRule {
         if (!isClaimSaved()) {
             return;
         }
-        LogPosition archived =
-                reports.values().stream().anyMatch(Report::vouches) ? LogPosition.EMPTY : archiveEnd.get();
+        LogPosition archived = needsArchive() ? archiveEnd.get() : LogPosition.EMPTY;
         if (archived == null) {
             return;
         }
@@ -268,7 +214,7 @@ final class RestartRule {
         if (floor == null) {
             halted = unsure;
             if (!halted) {
-                reports.values().forEach(each -> log.raiseTerm(each.term));
+                reports.values().forEach(each -> log.raiseTerm(each.term()));
                 log.raiseTerm(log.term() + (lacksUnexcusedReport() ? FORCED_TERMS : 0));
                 floor = furthest;
             }
@@ -277,6 +223,12 @@ final class RestartRule {
             // on.
             floor = furthest;
         }
+    }
+
+    /** A peer that vouches may have been replaced unawares. A silent one would know of that, and so would a synchronous archive. */
+    private boolean needsArchive() {
+        return reports.values().stream().noneMatch(Report::vouches)
+                || (!doubtsDisks.getAsBoolean() && !peers().allMatch(reports::containsKey));
     }
 
     /** The entry covers all that this replica promised before it started, whatever the reports say. */
@@ -299,7 +251,7 @@ final class RestartRule {
      */
     private boolean isClaimSaved() {
         long saved =
-                reports.values().stream().filter(report -> !report.isUnsaved).count();
+                reports.values().stream().filter(report -> !report.standing().isUnsaved()).count();
         return saved == reports.size() || (saved >= Shard.minorityOf(replicas) && !waitsForAbsent && !isUnfilled());
     }
 
@@ -308,14 +260,29 @@ final class RestartRule {
     }
 
     private boolean isExcused(int peer) {
-        return isOut(peer) && (!doubtsDisks.getAsBoolean() || isVouchedOut(peer));
+        return isOut(peer) && (!doubtsDisks.getAsBoolean() || isVouchedOut(peer)) && hasMajorityForLastCommit();
+    }
+
+    /** Those that are in made that commit by themselves. If too few have it now, a folder is empty or old, and its slot may be held elsewhere. */
+    private boolean hasMajorityForLastCommit() {
+        LogPosition commit = reports.values().stream()
+                .map(report -> report.standing().committed())
+                .reduce(LogPosition.EMPTY, LogPosition::max);
+        return replicasThat(each -> !isKnownOld(each) && hasReached(each, commit)).size() >= Shard.majorityOf(replicas);
+    }
+
+    private boolean hasReached(int replicaId, LogPosition entry) {
+        Report report = reports.get(replicaId);
+        return replicaId == assignment % replicas
+                ? !log.last().max(log.lost()).isBefore(entry)
+                : report != null && !report.last().isBefore(entry);
     }
 
     /** Whether so many running replicas have it out that the rest of those that are in can't have taken it back. */
     private boolean isVouchedOut(int peer) {
-        List<List<Integer>> words = reports.values().stream()
-                .filter(Report::vouches)
-                .map(report -> replicasThat(report.mark::saysOut))
+        List<List<Integer>> words = reports.entrySet().stream()
+                .filter(each -> each.getValue().vouches() || isRunning.test(each.getKey()))
+                .map(each -> replicasThat(each.getValue().mark()::saysOut))
                 .toList();
         return words.stream().filter(out -> out.contains(peer)).anyMatch(out -> {
             long agreeing = words.stream().filter(word -> word.containsAll(out)).count();
@@ -327,8 +294,8 @@ final class RestartRule {
         return peers().filter(other -> other != peer)
                 .mapToObj(reports::get)
                 .filter(Objects::nonNull)
-                .reduce((one, other) -> one.last.isBefore(other.last) ? other : one)
-                .filter(report -> report.mark.saysOut(peer))
+                .reduce((one, other) -> one.last().isBefore(other.last()) ? other : one)
+                .filter(report -> report.mark().saysOut(peer))
                 .isPresent();
     }
 
@@ -347,7 +314,7 @@ final class RestartRule {
 
     private boolean isKnownOld(int replicaId) {
         Report report = reports.get(replicaId);
-        return replicaId == assignment % replicas ? isOld() : report != null && report.isOld;
+        return replicaId == assignment % replicas ? isOld() : report != null && report.standing().isOld();
     }
 
     /** No commit rests on one that is out. One that was abandoned has lost whatever it had. */
@@ -358,13 +325,13 @@ final class RestartRule {
         Report report = reports.get(replicaId);
         return replicaId == assignment % replicas
                 ? isDamaged()
-                : !isOut(replicaId) && (report == null || report.damaged);
+                : !isOut(replicaId) && (report == null || report.damaged());
     }
 
     /** This log's own word excuses no report. It only keeps a move that waited for its new host from counting as a lost disk. */
     private QuorumMark furthestMark() {
         return reports.values().stream()
-                .filter(report -> log.last().isBefore(report.last) && report.last.equals(furthestReported()))
+                .filter(report -> log.last().isBefore(report.last()) && report.last().equals(furthestReported()))
                 .findFirst()
                 .map(Report::mark)
                 .orElseGet(log::mark);
@@ -383,7 +350,7 @@ final class RestartRule {
     }
 
     private boolean isInByAllReports(int peer) {
-        return reports.values().stream().noneMatch(report -> report.mark.excludes(peer));
+        return reports.values().stream().noneMatch(report -> report.mark().excludes(peer));
     }
 
     private IntStream peers() {
@@ -421,8 +388,8 @@ final class RestartRule {
      * start on an old disk. Raft would never notice, since it takes applied entries to match.
      */
     boolean showsFork(Report report) {
-        return report.nonce == nonce
-                && report.mark.absences().stream()
+        return report.nonce() == nonce
+                && report.mark().absences().stream()
                         .anyMatch(absence -> log.applied().term() < absence.term()
                                 && absence.inherited().isBefore(log.applied()));
     }

@@ -79,6 +79,11 @@ final class RollCall {
         }
     }
 
+    /** Once, and without counting anyone's silence. */
+    void callAll() {
+        link.broadcast(Kind.ROLL_CALL, out -> writeIds(List.of(), out));
+    }
+
     void onCall(Decoder call) {
         List<Integer> missed = call.list(Decoder::count);
         others(missed::contains).forEach(id -> peers.get(id).isCalled = true);
@@ -112,8 +117,12 @@ final class RollCall {
 
     /** Whether anyone has just heard that it takes part. One that is starting has yet to see the mark that may show it a fork. */
     boolean takesPart(int other) {
-        return freshAnswerOf(other).takesPart
+        return saysItTakesPart(other)
                 || !others(id -> freshAnswerOf(id).takingPart.contains(other)).isEmpty();
+    }
+
+    boolean saysItTakesPart(int other) {
+        return freshAnswerOf(other).takesPart;
     }
 
     boolean hasAnsweredSince(int other, long sinceMs) {

@@ -87,7 +87,7 @@ final class Voter implements Consensus.Owner {
                 () -> !isRetired && !rule.hasReachedFloor());
         rule.checkAgainst(archive::end);
         claim = new Claim(reactor, log, replicaId);
-        rule.doubtDisks(() -> claim.isRequired() && !archive.hasAllConfirmed(), shared.isFolderOld());
+        rule.doubtDisks(() -> !archive.hasAllConfirmed(), shared.isFolderOld());
         rule.acceptLossBeyond(archive.applies() ? null : shared.lossConsent().take(shardId));
         // The directory saves the pause, so it can only ask for one.
         rule.pauseFirst(
@@ -95,6 +95,7 @@ final class Voter implements Consensus.Owner {
         peers = new PeerLink(reactor, log, shard, replicaId, claim, this::onMoved);
         probes = new Probes(reactor.loop(), peers, replicaId, shard.replicas());
         roll = new RollCall(reactor.loop(), peers, replicaId, shard.replicas());
+        rule.believe(peer -> !claim.isRequired() && roll.saysItTakesPart(peer));
         abandonment = new Abandonment(reactor.loop(), log, shared.lossConsent().forcedStart(), replicaId);
         quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
         forks = new ForkWatch(reactor, replica, log, shardId);
@@ -231,6 +232,9 @@ final class Voter implements Consensus.Owner {
 
     private void probe() {
         probes.ask(rule.nonce(), claim.isMade() ? null : shared.address());
+        if (!claim.isRequired()) {
+            roll.callAll();
+        }
     }
 
     /** The count of a dead leader's silence starts before it has a successor. */
@@ -308,7 +312,7 @@ final class Voter implements Consensus.Owner {
                 rule.onOffer(FloorOffers.Offer.read(message));
                 startIfAllowed();
             }
-            case REPORT -> onReport(sender, RestartRule.Report.read(message));
+            case REPORT -> onReport(sender, Report.read(message));
             case LEAVING -> handOver.onUnwilling(from, shard());
             case IMPAIRED -> handOver.onImpaired(from);
             case STOPPING -> {
@@ -370,14 +374,15 @@ final class Voter implements Consensus.Owner {
 
     private void report(int asker, int via, long nonce) {
         rule.whenReportable(() -> {
-            RestartRule.Report report = rule.report(nonce, isLeader());
-            report = log.isClaimDurable(asker) ? report : report.unsaved();
-            boolean vouches = rule.hasReachedFloor() && (archive.applies() || claim.isRequired());
-            probes.answer(asker, via, vouches ? report.vouching() : report);
+            boolean vouches = rule.hasReachedFloor();
+            Report.Standing standing = claim.isRequired()
+                    ? new Report.Standing(vouches, !log.isClaimDurable(asker), rule.isOld(), log.applied())
+                    : Report.Standing.vouching(vouches && archive.applies());
+            probes.answer(asker, via, rule.report(nonce, isLeader(), standing));
         });
     }
 
-    private void onReport(PeerLink.Sender sender, RestartRule.Report report) {
+    private void onReport(PeerLink.Sender sender, Report report) {
         int from = sender.replicaId();
         probes.postponeDetour(from);
         if (rule.showsFork(report)) {
@@ -397,7 +402,7 @@ final class Voter implements Consensus.Owner {
         }
     }
 
-    private void applyRule(int from, RestartRule.Report report) {
+    private void applyRule(int from, Report report) {
         Shard.Move move = shard().move();
         rule.setMovingIn(move != null && move.replicaId() == replicaId);
         firstReportMs = Math.min(firstReportMs, reactor.loop().nowMs());

@@ -17,6 +17,7 @@ import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
 class RestartRuleTest {
+    private static final Report.Standing STARTING = Report.Standing.vouching(false);
     private static final long NONCE = 42;
     private static final int ASSIGNMENT = 3;
 
@@ -39,7 +40,7 @@ class RestartRuleTest {
     }
 
     private void hear(int replicaId, int term, long lastIndex, boolean damaged) {
-        rule.onReport(replicaId, new RestartRule.Report(NONCE, term, at(lastIndex), damaged, QuorumMark.ALL_IN), true);
+        rule.onReport(replicaId, new Report(NONCE, term, at(lastIndex), damaged, STARTING, QuorumMark.ALL_IN), true);
     }
 
     @Test
@@ -49,11 +50,11 @@ class RestartRuleTest {
         hear(1, 1, 5, true);
         hear(2, 1, 7, false);
         assertThat(rule.isHalted()).isTrue();
-        assertThat(rule.report(1, false).damaged()).isTrue();
+        assertThat(rule.report(1, false, STARTING).damaged()).isTrue();
 
         hear(2, 1, 8, false);
         assertThat(rule.mayStart()).isTrue();
-        assertThat(rule.report(1, false).damaged()).isFalse();
+        assertThat(rule.report(1, false, STARTING).damaged()).isFalse();
         assertThat(rule.trusts(at(7))).isFalse();
     }
 
@@ -61,7 +62,7 @@ class RestartRuleTest {
     void startsOnlyOnFreshReportsOfBothPeersAndTakesTheirTerm() {
         start(5, true);
         hear(1, 7, 5, false);
-        rule.onReport(2, new RestartRule.Report(NONCE - 1, 1, at(5), false, QuorumMark.ALL_IN), true);
+        rule.onReport(2, new Report(NONCE - 1, 1, at(5), false, STARTING, QuorumMark.ALL_IN), true);
         assertThat(rule.mayStart()).isFalse();
 
         rule.forget(1);
@@ -110,7 +111,7 @@ class RestartRuleTest {
         hear(2, 1, second ? 0 : 5, second);
         assertThat(List.of(rule.isHalted(), rule.mayStart())).containsExactly(halts, !halts);
 
-        rule.onReport(1, new RestartRule.Report(NONCE, 1, at(0), first, QuorumMark.ALL_IN), false);
+        rule.onReport(1, new Report(NONCE, 1, at(0), first, STARTING, QuorumMark.ALL_IN), false);
         assertThat(rule.mayStart()).as("once a loss is accepted").isTrue();
     }
 
@@ -119,15 +120,15 @@ class RestartRuleTest {
         start(3, false);
         hear(1, 1, 5, false);
         hear(2, 1, 5, false);
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1, false).damaged())
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1, false, STARTING).damaged())
                 .isTrue();
 
         Logs.grow(log, 2);
-        assertThat(rule.report(1, false).damaged()).isFalse();
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1, false).damaged())
+        assertThat(rule.report(1, false, STARTING).damaged()).isFalse();
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1, false, STARTING).damaged())
                 .isFalse();
         assertThat(new RestartRule(log, NONCE, ASSIGNMENT + 1, 3)
-                        .report(1, false)
+                        .report(1, false, STARTING)
                         .damaged())
                 .as("in another seat")
                 .isTrue();
@@ -141,13 +142,13 @@ class RestartRuleTest {
             log.applyNext();
         }
         var mark = QuorumMark.ALL_IN.with(new QuorumMark.Absence(QuorumMark.Stage.OUT, 0, leaderTerm, at(leaderEnd)));
-        assertThat(rule.showsFork(new RestartRule.Report(NONCE, 2, at(9), false, mark)))
+        assertThat(rule.showsFork(new Report(NONCE, 2, at(9), false, STARTING, mark)))
                 .isEqualTo(forked);
     }
 
     private void hear(int replicaId, QuorumMark.Stage stage, int markedReplicaId) {
         var mark = QuorumMark.ALL_IN.with(new QuorumMark.Absence(stage, markedReplicaId, 1, at(5)));
-        rule.onReport(replicaId, new RestartRule.Report(NONCE, 1, at(7), false, mark), true);
+        rule.onReport(replicaId, new Report(NONCE, 1, at(7), false, STARTING, mark), true);
     }
 
     @ParameterizedTest
@@ -171,7 +172,7 @@ class RestartRuleTest {
     @Test
     void onlyALeaderReportsEntriesThatItHasYetToSync() {
         start(5, true);
-        assertThat(List.of(rule.report(1, true).last(), rule.report(1, false).last()))
+        assertThat(List.of(rule.report(1, true, STARTING).last(), rule.report(1, false, STARTING).last()))
                 .containsExactly(at(5), at(0));
     }
 
@@ -222,7 +223,7 @@ class RestartRuleTest {
             mark = mark.with(new QuorumMark.Absence(QuorumMark.Stage.OUT, out, 1, at(5)));
         }
         for (int peer = 1; peer < 4; peer++) {
-            rule.onReport(peer, new RestartRule.Report(NONCE, 1, at(7), false, mark), true);
+            rule.onReport(peer, new Report(NONCE, 1, at(7), false, STARTING, mark), true);
         }
         assertThat(rule.mayStart()).isEqualTo(starts);
     }

@@ -1,5 +1,8 @@
 package pay.tessaly.simulation;
 
+import pay.tessaly.simulation.world.MemoryDisk;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -68,25 +71,39 @@ class NamesakeTest {
 
     @Test
     void aNodeThatWasReplacedUnawaresLetsNoUnlistedMachineIn() {
-        assertThat(makesASecondMajority(false)).isFalse();
+        assertThat(makesASecondMajority(false, Folder.COPIED_AT_THE_CUT)).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"EMPTY", "OLD"})
+    void norOneAtTheListedAddress(Folder folder) {
+        assertThat(makesASecondMajority(true, folder)).isFalse();
     }
 
     @Test
     @ExpectedToFail(value = "replaced-machines-vouch-for-each-other", withExceptions = AssertionError.class)
-    void norOneAtTheListedAddress() {
-        assertThat(makesASecondMajority(true)).isFalse();
+    void norAnExactClone() {
+        assertThat(makesASecondMajority(true, Folder.COPIED_AT_THE_CUT)).isFalse();
+    }
+
+    private enum Folder {
+        EMPTY,
+        OLD,
+        COPIED_AT_THE_CUT
     }
 
     /** One node is replaced while it is cut off and has another out. Then a namesake of the third starts beside it. */
-    private boolean makesASecondMajority(boolean atTheListedAddress) {
+    private boolean makesASecondMajority(boolean atTheListedAddress, Folder folder) {
         world.found();
         Machine unaware = world.machine("n0");
         Machine out = world.machine("n1");
         Machine third = world.machine("n2");
+        MemoryDisk old = third.disk().copy();
         out.kill();
         time.passMs(25_000);
         Machine replacement = world.addNamesake(unaware, false);
         var _ = FalseDeath.of(unaware, world);
+        MemoryDisk clone = third.disk().copy();
         out.start();
         replacement.start();
         time.passMs(30_000);
@@ -96,6 +113,9 @@ class NamesakeTest {
         world.wires().add(new Wires.Trouble(majority, Set.of(stray), 1, 0, false));
         world.wires().add(new Wires.Trouble(Set.of(stray), majority, 1, 0, false));
         world.leaveNameTo(stray, third);
+        if (folder != Folder.EMPTY) {
+            stray.replaceDisk(folder == Folder.OLD ? old : clone);
+        }
         stray.start();
         return time.passUntil(() -> unaware.leads(1) || stray.leads(1), 30_000);
     }

@@ -77,7 +77,6 @@ class OpenOutagesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "copies-from-before-upgrade-skip-current-node", withExceptions = AssertionError.class)
     void copiesFromAnEarlierLevelWaitForTheCurrentNodeToo() {
         World earlier = new World(new Timeline(1, null), world.shape(), FeatureLevel.V0_5);
         earlier.found();

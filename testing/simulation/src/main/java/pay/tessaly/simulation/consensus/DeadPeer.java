@@ -17,8 +17,8 @@ import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 
 /**
- * One of three nodes is dead, and another restarts. If the dead one was out by then, service must return by itself, also
- * from an old or empty disk. If not, it must stay down, say why, and return on the operator's command.
+ * One of three nodes is dead, and another restarts. If the dead one was out by then, service must return by itself. If
+ * not, or if the disk is old or empty, it must stay down, say why, and return on the operator's command.
  */
 public final class DeadPeer implements Scenario {
     private static final long MINUTE_MS = 60_000;
@@ -69,12 +69,16 @@ public final class DeadPeer implements Scenario {
         MemoryDisk before = restarted.disk().copy();
         dead.cutPower();
         time.passMs(MINUTE_MS);
-        switch (time.random().nextInt(3)) {
+        int disk = time.random().nextInt(3);
+        switch (disk) {
             case 0 -> restarted.cutPower();
             case 1 -> restarted.replaceDisk(before);
             default -> restarted.wipe();
         }
         restarted.start();
+        if (disk > 0) {
+            forceStartWithout(dead);
+        }
         expectService("restarts after a minute");
     }
 

@@ -15,7 +15,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * Five nodes with five replicas lose any two, in each way that they can. Service must go on with no operator, who is needed
- * only if a third crashes before the dead are out of the quorums, or all the rest crash at once.
+ * only if a third crashes before the dead are out of the quorums or loses its disk, or all the rest crash at once.
  */
 public final class TwoLost implements Scenario {
     private static final long SERVING_MS = 5000;
@@ -132,8 +132,8 @@ public final class TwoLost implements Scenario {
             // Only their disks say that the two are out, and all three may be old.
             others.forEach(Machine::cutPower);
             others.forEach(Machine::start);
-            forceStartWithoutBoth();
         }
+        forceStartWithoutBoth();
         expectService("restarts beside two that are out");
     }
 

@@ -1,0 +1,72 @@
+package pay.tessaly.cluster.replica;
+
+import static java.util.Objects.requireNonNullElse;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.TaggedFields;
+import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.QuorumMark;
+
+/**
+ * What a replica tells a peer that is starting: see {@link RestartRule}.
+ *
+ * @param damaged whether the replica knows that it lacks data: it has never yet reached a floor in this assignment, on this disk
+ */
+record Report(long nonce, int term, LogPosition last, boolean damaged, Standing standing, QuorumMark mark)
+        implements Encodable {
+    /**
+     * Below V0_6, only the first of these is told, and only in a cluster with an archive.
+     *
+     * @param vouches whether it has reached its floor since it started
+     * @param isUnsaved whether the asker's {@link Claim} has yet to reach its disk
+     * @param isOld whether its folder is known to be an old copy, and it has yet to reach its floor
+     * @param committed the last entry that it knows to have committed
+     */
+    record Standing(boolean vouches, boolean isUnsaved, boolean isOld, LogPosition committed) implements Encodable {
+        private static final int VOUCHES = 1;
+        private static final int UNSAVED = 2;
+        private static final int OLD = 3;
+        private static final int COMMITTED = 4;
+
+        static Standing vouching(boolean vouches) {
+            return new Standing(vouches, false, false, LogPosition.EMPTY);
+        }
+
+        @Override
+        public void write(Encoder out) {
+            TaggedFields.writeIfAny(out)
+                    .flag(VOUCHES, vouches)
+                    .flag(UNSAVED, isUnsaved)
+                    .flag(OLD, isOld)
+                    .nested(COMMITTED, committed.equals(LogPosition.EMPTY) ? null : committed)
+                    .end();
+        }
+
+        static Standing read(Decoder in) {
+            var fields = TaggedFields.readIfAny(in, COMMITTED);
+            return new Standing(
+                    fields.flag(VOUCHES),
+                    fields.flag(UNSAVED),
+                    fields.flag(OLD),
+                    requireNonNullElse(fields.nested(COMMITTED, LogPosition::read), LogPosition.EMPTY));
+        }
+    }
+
+    boolean vouches() {
+        return standing.vouches;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        last.write(out.number(nonce).number(term));
+        standing.write(out.flag(damaged));
+        mark.write(out);
+    }
+
+    static Report read(Decoder in) {
+        return new Report(
+                in.number(), in.count(), LogPosition.read(in), in.flag(), Standing.read(in), QuorumMark.read(in));
+    }
+}
