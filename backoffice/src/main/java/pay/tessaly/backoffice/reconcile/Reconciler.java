@@ -65,6 +65,7 @@ final class Reconciler implements Duty {
     private final Matching matching;
     private final Mending mending;
     private final UnarchivedRows unarchived;
+    private final RollbackCheck rollback;
     private final FailureTotals failures;
     private final ResolvedRows resolvedRows;
     private final FailureCourier courier;
@@ -89,7 +90,6 @@ final class Reconciler implements Duty {
     private long committedUpToMs = Matching.NEVER;
     private boolean proposedSeries;
     private boolean workDue;
-    private boolean ended;
 
     Reconciler(ReconcileContext context, Leader leader, BackupHold backup) {
         this.context = context;
@@ -108,6 +108,11 @@ final class Reconciler implements Duty {
                 new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
         matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
         matching.judgeDeclinesBy(new SettledDeclines(reactor.loop(), context.gateways()));
+        rollback = new RollbackCheck(
+                leader.continuity(),
+                state.books(),
+                references,
+                () -> leader.gate().isStandby() || RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE);
         unarchived = new UnarchivedRows(state);
         if (leader.gate().isStandby()) {
             matching.standBy(unarchived::notice);
@@ -264,21 +269,23 @@ final class Reconciler implements Duty {
         int self = context.shard().id();
         Consumer<@Nullable FeedBatch> take = batch -> {
             long nowMs = reactor.loop().nowMs();
-            cursor.dueMs = nowMs + FeedSource.pauseMs(batch, cursor.fetchedSeq);
-            if (batch != null && !ended) {
-                cursor.problem = batch.problem();
-                matching.take(cursor, batch.sliceOf(self), askedMs, nowMs);
+            cursor.dueMs = nowMs + rollback.shorten(FeedSource.pauseMs(batch, cursor.fetchedSeq));
+            FeedSlice slice = batch == null ? null : batch.sliceOf(self);
+            if (slice != null && rollback.passes(cursor, slice)) {
+                cursor.problem = slice.problem();
+                matching.take(cursor, slice, askedMs, nowMs);
                 if (!cursor.problem.isEmpty() && roster().isRetired(cursor.gateway)) {
                     // Its provider may have closed the account, and that must not stop the books for good.
                     cursor.completeMs = Math.max(cursor.completeMs, askedMs);
                 }
+                rollback.onTaken(matching.cursors());
             }
         };
         // A relay gets its own rows with its subtree's.
         FeedRelay own = relays.get(cursor.gateway);
         FeedBatch cached = own == null ? null : own.serve(shard -> shard == self, cursor.feed, cursor.fetchedSeq);
         if (cached == null) {
-            source(cursor.gateway).fetch(false, cursor.feed, cursor.fetchedSeq, take);
+            source(cursor.gateway).fetch(false, cursor.feed, cursor.fetchedSeq, batch -> leader.ifLeading(() -> take.accept(batch)));
         } else {
             take.accept(cached);
         }
@@ -497,7 +504,6 @@ final class Reconciler implements Duty {
 
     @Override
     public void end() {
-        ended = true;
         stopMeasuring.run();
         stopWitnessing.run();
     }

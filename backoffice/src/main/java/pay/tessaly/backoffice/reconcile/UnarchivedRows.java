@@ -24,11 +24,7 @@ final class UnarchivedRows {
 
     /** Takes a row that waits for its open saga, and so makes no break. */
     void notice(OperationRef ref) {
-        Step capture = ref.kind() == OperationRef.Kind.CAPTURE ? state.books().stepOf(ref) : null;
-        hasUnaskedCapture |= capture != null
-                && capture.isUnused()
-                && state.books().shard().find(ref.owner()) instanceof Checkout checkout
-                && !checkout.mayCaptureEarly(state.books().level());
+        hasUnaskedCapture |= state.books().isUnaskedCapture(ref);
     }
 
     /** Reads some more of the open breaks. Returns whether that was all. */

@@ -36,11 +36,11 @@ final class Abandonment {
         lastOrder = orders.latest();
     }
 
-    /** Follows any new order, if this replica is stuck. */
-    void obey(Shard shard, boolean stuck, RestartRule rule) {
+    /** Follows any new order, if this replica is stuck. Returns whether it has. */
+    boolean obey(Shard shard, boolean stuck, RestartRule rule) {
         ForcedStart.Order order = orders.latest();
         if (order == null || order == lastOrder) {
-            return;
+            return false;
         }
         lastOrder = order;
         int gone = shard.replicaIdOf(order.withoutNode);
@@ -54,7 +54,9 @@ final class Abandonment {
             }
             int left = shard.replicas() - abandonedMs.size() - others.absences().size();
             overruled = left < shard.majority() ? others : QuorumMark.ALL_IN;
+            return true;
         }
+        return false;
     }
 
     /** For a leader: forgets the replicas that are out by now, or have answered after all. */

@@ -39,7 +39,9 @@ final class PeerLink {
         /** A probe that was passed on, and is answered the same way. */
         PROBE_VIA,
         /** The sender should be handed the shard only if no other can take it. Since V0_4. */
-        IMPAIRED;
+        IMPAIRED,
+        /** See {@link ContinuityWatch}. Since V0_6. */
+        CONTINUITY;
 
         static final List<Kind> ALL = List.of(values());
 

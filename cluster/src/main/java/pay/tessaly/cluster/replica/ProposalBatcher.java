@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.statemachine.Continuity;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +77,7 @@ final class ProposalBatcher implements Leader {
     private final BooleanSupplier lacksRoom;
     private final Executor guard;
     private final ArchiveGate gate;
+    private final Continuity continuity;
     private final Encodable machine;
     private final LeaderRole leaderRole;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
@@ -116,11 +119,13 @@ final class ProposalBatcher implements Leader {
             StateMachine stateMachine,
             Executor guard,
             ArchiveGate gate,
+            Continuity continuity,
             long firstEntry) {
         this.firstEntry = firstEntry;
         lastEntry = firstEntry;
         this.guard = guard;
         this.gate = gate;
+        this.continuity = continuity;
         machine = stateMachine;
         this.shard = shard;
         loop = reactor.loop();
@@ -514,6 +519,11 @@ final class ProposalBatcher implements Leader {
     @Override
     public byte[] image() {
         return machine.toBytes();
+    }
+
+    @Override
+    public Continuity continuity() {
+        return continuity;
     }
 
     @Override

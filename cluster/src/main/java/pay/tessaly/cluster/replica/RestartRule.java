@@ -138,6 +138,11 @@ final class RestartRule {
         return awaitsPause;
     }
 
+    /** Whether an accepted loss is what has let it start. */
+    boolean hasAcceptedLoss() {
+        return hasPaused;
+    }
+
     /** The end of the furthest log that is known, this one included. */
     LogPosition furthest() {
         return furthestReported().max(log.last());

@@ -58,6 +58,7 @@ final class Voter implements Consensus.Owner {
     private final Halt halt;
     private final ForkWatch forks;
     private final LogMending mending;
+    private final ContinuityWatch continuity;
     private long firstReportMs = Long.MAX_VALUE;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
@@ -88,7 +89,8 @@ final class Voter implements Consensus.Owner {
         rule.checkAgainst(archive::end);
         claim = new Claim(reactor, log, replicaId);
         rule.doubtDisks(() -> !archive.hasAllConfirmed(), shared.isFolderOld());
-        rule.acceptLossBeyond(archive.applies() ? null : shared.lossConsent().take(shardId));
+        LogPosition accepted = shared.lossConsent().take(shardId);
+        rule.acceptLossBeyond(archive.applies() ? null : accepted);
         // The directory saves the pause, so it can only ask for one.
         rule.pauseFirst(
                 () -> shared.lossConsent().requirePause(reactor.loop().nowMs()) || shardId == Shard.DIRECTORY_ID);
@@ -101,6 +103,10 @@ final class Voter implements Consensus.Owner {
         forks = new ForkWatch(reactor, replica, log, shardId);
         offers = new FloorOffers(log);
         mending = new LogMending(reactor, log, claim, shardId);
+        continuity = new ContinuityWatch(reactor.loop(), peers, log, claim, shared.lossConsent(), shard);
+        if (accepted != null) {
+            continuity.allowLoss();
+        }
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
         mayStopUntilMs = ledMs;
@@ -176,8 +182,19 @@ final class Voter implements Consensus.Owner {
     private void startIfAllowed() {
         if (consensus == null && stateMachine != null && rule.mayStart() && !peers.isReplaced() && claim.holds()) {
             consensus = new Consensus(replicaId, shard().replicas(), reactor.loop(), log, this);
+            continuity.start(isKnownWhole(), rule.hasAcceptedLoss());
             consensus.start();
         }
+    }
+
+    /** Nothing outside the cluster could show what the directory has lost, but for an archive. */
+    private boolean isKnownWhole() {
+        return shardId == Shard.DIRECTORY_ID || !hasPast() || archive.hasAllConfirmed();
+    }
+
+    private boolean hasPast() {
+        Placement placement = reactor.view().placement();
+        return placement.isFounded() && !placement.splits().isNew(shardId);
     }
 
     private void onMoved(int movedReplicaId) {
@@ -188,7 +205,15 @@ final class Voter implements Consensus.Owner {
     }
 
     void tick() {
-        abandonment.obey(shard(), !hasLeader(), rule);
+        if (abandonment.obey(shard(), !hasLeader(), rule) && !isKnownWhole()) {
+            continuity.onForcedStart();
+        }
+        if (consensus != null) {
+            continuity.tick(hasLeader(), isLeader());
+        }
+        if (!claim.isRequired() && !(rule.hasReachedFloor() && continuity.isAssured())) {
+            roll.callAll();
+        }
         if (!rule.hasReachedFloor()) {
             probe();
         }
@@ -232,9 +257,6 @@ final class Voter implements Consensus.Owner {
 
     private void probe() {
         probes.ask(rule.nonce(), claim.isMade() ? null : shared.address());
-        if (!claim.isRequired()) {
-            roll.callAll();
-        }
     }
 
     /** The count of a dead leader's silence starts before it has a successor. */
@@ -329,7 +351,15 @@ final class Voter implements Consensus.Owner {
                 roll.onCall(message);
                 rule.whenReportable(() -> peers.send(from, Kind.PRESENT, roll.answer(consensus != null)));
             }
-            case PRESENT -> roll.onAnswer(from, RollCall.Answer.read(message));
+            case PRESENT -> {
+                roll.onAnswer(from, RollCall.Answer.read(message));
+                continuity.onRollCall(from, roll.saysItTakesPart(from));
+            }
+            case CONTINUITY -> {
+                if (consensus != null) {
+                    continuity.receive(from, consensus.leader() == from, message);
+                }
+            }
         }
     }
 
@@ -413,8 +443,7 @@ final class Voter implements Consensus.Owner {
         Shard.Move switched = shard().switchedMove();
         rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
         rule.setSeatForced(switched != null && switched.ticket() == 0);
-        Placement placement = reactor.view().placement();
-        rule.onReport(from, report, placement.isFounded() && !placement.splits().isNew(shardId));
+        rule.onReport(from, report, hasPast());
         halt.onReport(rule, shard(), archive.applies());
         startIfAllowed();
     }
@@ -444,6 +473,7 @@ final class Voter implements Consensus.Owner {
                         applier.current(),
                         replica::guarded,
                         replica.newGate(applier, this::runAsLeader),
+                        continuity,
                         committed.position().index());
                 replica.publish();
             }
@@ -534,6 +564,8 @@ final class Voter implements Consensus.Owner {
             state = State.RETIRED;
         } else if (consensus == null) {
             state = halt.shows(rule, shard()) ? State.HALTED : State.WAITING_FOR_PEERS;
+        } else if (continuity.isBroken()) {
+            state = State.HALTED;
         } else if (!hasLeader()) {
             state = State.NO_LEADER;
         } else {

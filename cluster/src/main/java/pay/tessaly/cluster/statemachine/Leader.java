@@ -25,6 +25,8 @@ public interface Leader {
 
     Gate gate();
 
+    Continuity continuity();
+
     /** How long the oldest command that isn't committed has waited. */
     long backlogMs();
 

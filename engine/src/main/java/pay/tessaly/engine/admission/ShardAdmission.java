@@ -16,6 +16,10 @@ import pay.tessaly.money.checkout.Order;
  * on the work. A repeat, or a command that helps to finish open work, is not asked about.
  */
 public final class ShardAdmission {
+    /** For what would be wrong if the shard had lost its last commits. */
+    public static final Answer UNCOMPARED = Answer.unavailable(
+            "most of this shard's nodes have restarted, and it has yet to compare their data with each gateway's settlement feed");
+
     /** With distant replicas or slow disks, commits may always look slow, so background work slows to a step in this time. */
     private static final long SLOW_STEP_MS = 1000;
 
@@ -111,7 +115,9 @@ public final class ShardAdmission {
 
     /** One that a client asks for. */
     public @Nullable Answer payout(GatewayBudget gateway) {
-        return admit(true, gateway, Work.PAYOUT, 1, GatewayBudget.FINAL_WITHIN_MS);
+        return leader.continuity().isAssured()
+                ? admit(true, gateway, Work.PAYOUT, 1, GatewayBudget.FINAL_WITHIN_MS)
+                : UNCOMPARED;
     }
 
     /** The cancel of a hold. */
@@ -126,7 +132,7 @@ public final class ShardAdmission {
 
     /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(List<GatewayBudget> gateways, int wanted) {
-        return whyFull(true) == null && !leader.gate().isBehind() ? takeSpare(gateways, Work.RUN, wanted) : 0;
+        return whyFull(true) == null && !leader.gate().isBehind() && leader.continuity().isAssured() ? takeSpare(gateways, Work.RUN, wanted) : 0;
     }
 
     private int takeSpare(List<GatewayBudget> gateways, Work work, int wanted) {

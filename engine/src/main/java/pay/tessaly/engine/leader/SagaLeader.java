@@ -170,7 +170,9 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     void read(Query query, Consumer<Answer> reply) {
         if (query instanceof Query.Find find) {
             Answer doubt = find.until() == Query.Until.KNOWN ? calls.refusalUnlessKnown(find.key()) : null;
-            if (doubt == null) {
+            if (!leader.continuity().isAssured() && sagas.find(find.key()) == null) {
+                reply.accept(ShardAdmission.UNCOMPARED);
+            } else if (doubt == null) {
                 watches.answer(find, reply);
             } else {
                 reply.accept(doubt);

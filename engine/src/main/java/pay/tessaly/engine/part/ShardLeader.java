@@ -144,6 +144,10 @@ public final class ShardLeader implements LeaderRole {
         if (duties == null || state.ownership().isFilling()) {
             return new Decision.AnswerNow(notServing());
         }
+        Answer doubt = refusalInDoubt();
+        if (doubt != null) {
+            return new Decision.AnswerNow(doubt);
+        }
         state.history().startCommand();
         Decision decision = exists(tag) ? duties.of(tag).admit(body) : new Decision.AnswerNow(tooNew(tag.since()));
         return state.history().hasGathered() ? enclosing(decision, command) : decision;
@@ -168,12 +172,23 @@ public final class ShardLeader implements LeaderRole {
             reply.accept(Answer.unavailable("a shard is being split"));
         } else {
             PartTag tag = PartTag.take(query);
-            if (exists(tag)) {
+            // Other shards get the feeds through this one, and need them to settle their own doubts.
+            Answer doubt = tag == PartTag.RECONCILIATION ? null : refusalInDoubt();
+            if (doubt != null) {
+                reply.accept(doubt);
+            } else if (exists(tag)) {
                 duties.of(tag).read(query, reply);
             } else {
                 reply.accept(tooNew(tag.since()));
             }
         }
+    }
+
+    private @Nullable Answer refusalInDoubt() {
+        if (leader.continuity().isBroken()) {
+            return Answer.unavailable("the shard is halted, since its data folders lack payments that were made");
+        }
+        return leader.continuity().isImminent() ? sendAgain : null;
     }
 
     private boolean exists(PartTag tag) {
@@ -206,7 +221,7 @@ public final class ShardLeader implements LeaderRole {
         followPromotion();
         if (duties != null && state.ownership().isFilling()) {
             duties.of(PartTag.SPLITS).tick();
-        } else if (duties != null) {
+        } else if (duties != null && !leader.continuity().isBroken()) {
             duties.tick(state.level());
         }
     }

@@ -1,5 +1,7 @@
 package pay.tessaly.engine.part;
 
+import pay.tessaly.cluster.statemachine.Continuity;
+
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -51,12 +53,16 @@ public final class Stint implements Leader {
 
     @Override
     public boolean holdsLease() {
-        return !over && leader.holdsLease();
+        return mayAct() && leader.holdsLease();
     }
 
     @Override
     public boolean holdsLeaseForNewWork() {
-        return !over && leader.holdsLeaseForNewWork();
+        return mayAct() && leader.holdsLeaseForNewWork();
+    }
+
+    private boolean mayAct() {
+        return !over && !continuity().isBroken();
     }
 
     @Override
@@ -67,6 +73,11 @@ public final class Stint implements Leader {
     @Override
     public Gate gate() {
         return leader.gate();
+    }
+
+    @Override
+    public Continuity continuity() {
+        return leader.continuity();
     }
 
     @Override

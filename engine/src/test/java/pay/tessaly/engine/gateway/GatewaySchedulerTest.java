@@ -1,5 +1,7 @@
 package pay.tessaly.engine.gateway;
 
+import pay.tessaly.cluster.statemachine.Continuity;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,6 +83,11 @@ class GatewaySchedulerTest {
         @Override
         public long backlogMs() {
             return 0;
+        }
+
+        @Override
+        public Continuity continuity() {
+            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -86,6 +86,20 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
     @Nullable
     Step stepOf(OperationRef ref);
 
+    /** Whether no leader that had only this shard's commits can have made this call. */
+    default boolean neverMeant(OperationRef ref) {
+        boolean hasOwnSaga = ref.kind() == OperationRef.Kind.REFUND || ref.kind() == OperationRef.Kind.PAYOUT;
+        return shard().find(hasOwnSaga ? Saga.key(ref.owner(), ref.part()) : ref.owner()) == null || isUnaskedCapture(ref);
+    }
+
+    default boolean isUnaskedCapture(OperationRef ref) {
+        Step capture = ref.kind() == OperationRef.Kind.CAPTURE ? stepOf(ref) : null;
+        return capture != null
+                && capture.isUnused()
+                && shard().find(ref.owner()) instanceof Checkout checkout
+                && !checkout.mayCaptureEarly(level());
+    }
+
     /** Whom a late fact that fits concerns. */
     String sellerOf(OperationRef parent);
 

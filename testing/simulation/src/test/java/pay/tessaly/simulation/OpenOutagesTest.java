@@ -37,20 +37,6 @@ class OpenOutagesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "two-old-disks-look-healthy", withExceptions = AssertionError.class)
-    void disksThatAllGoBackDenyNoSale() {
-        List<MemoryDisk> copies =
-                world.machines().stream().map(each -> each.disk().copy()).toList();
-        world.client().await("PUT", SALE + "?wait=9", Probe.CHECKOUT);
-        for (int each = 0; each < copies.size(); each++) {
-            world.machines().get(each).replaceDisk(copies.get(each));
-        }
-        world.machines().forEach(Machine::start);
-
-        assertThat(getsALeader()).isFalse();
-    }
-
-    @Test
     void aForcedStartHaltsOnAFolderThatAPeerKnowsToBeOld() {
         forceAStartOnAnOldCopy(true);
 
@@ -60,11 +46,10 @@ class OpenOutagesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "start-without-on-one-old-disk", withExceptions = AssertionError.class)
     void andOnOneThatNoPeerDoes() {
         forceAStartOnAnOldCopy(false);
 
-        assertThat(getsALeader()).isFalse();
+        assertThat(RolledBackTest.statusesOf(world, "GET", SALE, "")).containsExactly(503);
     }
 
     @Test

@@ -39,7 +39,8 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         PRESENT,
         FORWARD,
         PROBE_VIA,
-        IMPAIRED
+        IMPAIRED,
+        CONTINUITY
     }
 
     static PeerMessage read(Machine from, Machine to, int replicas, Decoder body, Runnable arrival) {

@@ -1,0 +1,289 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.PeerLink.Kind;
+import pay.tessaly.cluster.statemachine.Continuity;
+import pay.tessaly.cluster.store.ShardLog;
+
+/**
+ * Keeps one replica's {@link Continuity}. It starts in doubt, and is assured once so many peers are that the rest can't have committed
+ * anything alone. Otherwise it takes its leader's verdict. Nothing is saved, since a start of all replicas raises the doubt again.
+ */
+final class ContinuityWatch implements Continuity {
+    private static final Logger LOG = LoggerFactory.getLogger(ContinuityWatch.class);
+
+    /** Less than a router waits for an answer. */
+    private static final long IMMINENT_MS = 3000;
+
+    private static final long WATCHED_MS = 20_000;
+    private static final long OVERDUE_MS = 60_000;
+
+    /** A word is repeated at each tick while it holds. */
+    private static final long WORD_STANDS_MS = 1000;
+
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private enum State {
+        DOUBTED,
+        ASSURED,
+        BROKEN,
+        /** An operator has accepted the loss, and intake is paused. */
+        ACCEPTED;
+
+        static final List<State> ALL = List.of(values());
+    }
+
+    /** @param id differs for each time that the peer is in doubt */
+    private record Doubt(long id, long heardMs) {}
+
+    private final Loop loop;
+    private final PeerLink link;
+    private final ShardLog log;
+    private final Claim claim;
+    private final LossConsent consent;
+    private final Shard shard;
+
+    private final Map<Integer, Boolean> assuredPeers = new HashMap<>();
+    private final Map<Integer, Doubt> doubts = new HashMap<>();
+    private final Set<Long> settledDoubts = new HashSet<>();
+    private State state = State.DOUBTED;
+    private String evidence = "";
+    private long doubtId;
+    private long sinceMs = NEVER;
+    private long ledMs = NEVER;
+    private long acceptedMs = NEVER;
+    private boolean hasStarted;
+    private boolean mayAccept;
+    private boolean isTold;
+
+    ContinuityWatch(Loop loop, PeerLink link, ShardLog log, Claim claim, LossConsent consent, Shard shard) {
+        this.loop = loop;
+        this.link = link;
+        this.log = log;
+        this.claim = claim;
+        this.consent = consent;
+        this.shard = shard;
+    }
+
+    /** An operator has given the name under which this replica's last run was stuck. */
+    void allowLoss() {
+        mayAccept = true;
+    }
+
+    /**
+     * Only the first call counts.
+     *
+     * @param isWhole whether the shard has no past, or an archive has vouched for that
+     * @param isLossAccepted whether the replica starts only because a loss was accepted
+     */
+    void start(boolean isWhole, boolean isLossAccepted) {
+        if (hasStarted) {
+            return;
+        }
+        hasStarted = true;
+        if (isWhole) {
+            state = State.ASSURED;
+        } else if (isLossAccepted) {
+            accept();
+        } else {
+            doubt();
+        }
+    }
+
+    /** A peer that is given up may have made commits that only old disks had too. */
+    void onForcedStart() {
+        if (isAssured()) {
+            doubt();
+        }
+    }
+
+    private void doubt() {
+        state = State.DOUBTED;
+        sinceMs = loop.nowMs();
+        doubtId = claim.number() + sinceMs;
+        ledMs = NEVER;
+        isTold = false;
+        if (claim.isRequired()) {
+            assuredPeers.clear();
+        }
+        broadcast(state);
+    }
+
+    private void assure() {
+        state = State.ASSURED;
+        settledDoubts.clear();
+        doubts.values().forEach(doubt -> settledDoubts.add(doubt.id));
+    }
+
+    private void accept() {
+        assureForGood();
+        state = State.ACCEPTED;
+        acceptedMs = loop.nowMs();
+        broadcast(state);
+    }
+
+    private void assureForGood() {
+        assure();
+        ledMs = NEVER;
+        mayAccept = false;
+    }
+
+    void tick(boolean hasLeader, boolean leads) {
+        long nowMs = loop.nowMs();
+        if (state == State.DOUBTED && hasLeader && ledMs == NEVER) {
+            ledMs = nowMs;
+        }
+        if (state == State.ACCEPTED) {
+            acceptedMs = hasLeader ? acceptedMs : nowMs;
+            state = nowMs - acceptedMs > WORD_STANDS_MS ? State.ASSURED : state;
+        }
+        mayAccept &= isWatched();
+        long patienceMs = mayAccept ? WATCHED_MS : OVERDUE_MS;
+        if (isBroken() || (state == State.DOUBTED && ledMs != NEVER && nowMs - ledMs > patienceMs)) {
+            needOperator();
+        }
+        if (state != State.ASSURED) {
+            // Only a leader spreads a halt, so that a follower which missed its end can't bring it back.
+            broadcast(isBroken() && !leads ? State.DOUBTED : state);
+        }
+    }
+
+    private void needOperator() {
+        if (mayAccept) {
+            if (consent.requirePause(loop.nowMs())) {
+                accept();
+            }
+        } else if (!isTold) {
+            isTold = true;
+            String what = isBroken()
+                    ? "is halted: " + evidence + ". So most of its replicas run on old copies of their data folders."
+                            + " Stop the nodes, and put the newest folders back"
+                    : "starts no payout and denies no id: most of its replicas have started together, and it can't compare"
+                            + " their data folders with each gateway's settlement feed. Mend the feed";
+            consent.offer(
+                    shard.id(),
+                    log.applied(),
+                    loop.nowMs(),
+                    name -> LOG.error(
+                            "shard {} {}. Failing that, restart this node with --accept-data-loss={} to go on with intake"
+                                    + " paused. Then reconcile, and resume",
+                            shard.id(),
+                            what,
+                            name));
+        }
+    }
+
+    private void broadcast(State word) {
+        if (claim.isRequired()) {
+            link.broadcast(Kind.CONTINUITY, out -> out.choice(word).number(doubtId).text(evidence));
+        }
+    }
+
+    void receive(int from, boolean isFromLeader, Decoder message) {
+        State theirs = message.choice(State.ALL);
+        long id = message.number();
+        switch (theirs) {
+            case DOUBTED -> onDoubt(from, id);
+            case ASSURED -> {
+                if (id == doubtId && !isAssured()) {
+                    onPeer(from, true);
+                    if (isFromLeader || isAssured()) {
+                        assure();
+                        ledMs = message.flag() ? loop.nowMs() : NEVER;
+                    }
+                }
+            }
+            case BROKEN -> {
+                if (loop.nowMs() - acceptedMs > WORD_STANDS_MS) {
+                    refute(message.text());
+                }
+            }
+            case ACCEPTED -> {
+                if (state != State.ACCEPTED) {
+                    assureForGood();
+                    acceptedMs = loop.nowMs();
+                }
+            }
+        }
+    }
+
+    /** A replica that has run on may have lagged, so it falls into doubt with a majority. */
+    private void onDoubt(int from, long id) {
+        doubts.put(from, new Doubt(id, loop.nowMs()));
+        assuredPeers.remove(from);
+        long doubters = doubts.values().stream()
+                .filter(doubt -> !settledDoubts.contains(doubt.id) && loop.nowMs() - doubt.heardMs < WORD_STANDS_MS)
+                .count();
+        if (state == State.ASSURED && doubters >= shard.majority()) {
+            doubt();
+        }
+        if (isAssured()) {
+            link.send(from, Kind.CONTINUITY, out -> out.choice(State.ASSURED).number(id).flag(isWatched()));
+        }
+    }
+
+    /** Below V0_6, a peer counts as assured if it has never been heard starting. */
+    void onRollCall(int from, boolean takesPart) {
+        if (!claim.isRequired()) {
+            onPeer(from, takesPart && assuredPeers.getOrDefault(from, true));
+        }
+    }
+
+    private void onPeer(int from, boolean isAssured) {
+        assuredPeers.put(from, isAssured);
+        long unsure = IntStream.range(0, shard.replicas())
+                .filter(each -> !assuredPeers.getOrDefault(each, false) && !log.mark().saysOut(each))
+                .count();
+        if (state == State.DOUBTED && hasStarted && unsure < shard.majority()) {
+            assure();
+            ledMs = NEVER;
+        }
+    }
+
+    @Override
+    public boolean isAssured() {
+        return state == State.ASSURED || state == State.ACCEPTED;
+    }
+
+    @Override
+    public boolean isBroken() {
+        return state == State.BROKEN;
+    }
+
+    @Override
+    public boolean isImminent() {
+        return state == State.DOUBTED && (ledMs == NEVER || loop.nowMs() - ledMs < IMMINENT_MS);
+    }
+
+    @Override
+    public boolean isWatched() {
+        return !isAssured() || loop.nowMs() - ledMs < WATCHED_MS;
+    }
+
+    @Override
+    public void onMatched(long upToMs) {
+        if (state == State.DOUBTED && upToMs >= sinceMs) {
+            ledMs = loop.nowMs();
+            assure();
+        }
+    }
+
+    @Override
+    public void refute(String found) {
+        if (!isBroken()) {
+            state = State.BROKEN;
+            evidence = found;
+            isTold = false;
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package pay.tessaly.cluster.statemachine;
+
+/**
+ * Whether a shard is known to have all that it ever confirmed. After a majority of its replicas have started together, no peer can
+ * say so, since all those disks may be old copies. The leader's role must then compare the shard with a record outside the cluster.
+ */
+public interface Continuity {
+    boolean isAssured();
+
+    /** Whether the outside record has shown that the shard went back. It must then do and answer nothing. */
+    boolean isBroken();
+
+    /** Whether the comparison has only just begun, so that callers can sit it out. */
+    boolean isImminent();
+
+    /** Whether what is new in the outside record must be compared. That goes on for a while, since the record may lag. */
+    boolean isWatched();
+
+    /** The shard has all that the outside record had at this time, by the steady clock. */
+    void onMatched(long upToMs);
+
+    /** @param evidence says what the outside record has, and the shard lacks */
+    void refute(String evidence);
+}

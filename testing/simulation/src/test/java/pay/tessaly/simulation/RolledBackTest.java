@@ -1,0 +1,157 @@
+package pay.tessaly.simulation;
+
+import pay.tessaly.base.FeatureLevel;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.simulation.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.simulation.world.Timeline;
+import java.util.Set;
+import pay.tessaly.simulation.split.Censor;
+import pay.tessaly.simulation.fault.FalseDeath;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.MemoryDisk;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import pay.tessaly.simulation.fault.Probe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import pay.tessaly.simulation.world.Client;
+
+/** Every replica that had a write goes back to a copy of its folder. Only the gateway's feed can show that. */
+class RolledBackTest {
+    private static final String SALE = "/v1/checkouts/sale";
+    private static final String PAYOUTS = "/v1/sellers/probe/payouts/";
+    private static final String PAYOUT = "{\"currency\": \"GBP\", \"amount\": 90}";
+
+    private final Timeline time = new Timeline(1, null);
+    private final Shape shape =
+            Shape.small(time).withNodes(3, 0).withShards(1, 1).withLogSegmentBytes(1 << 20);
+    private World world = new World(time, shape);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void disksThatAllGoBackDenyNoSaleAndPayNobodyTwice(boolean isFromBeforeTheUpgrade) {
+        if (isFromBeforeTheUpgrade) {
+            world = new World(time, shape, FeatureLevel.V0_5);
+        }
+        List<MemoryDisk> old = copyAfterASale();
+        trade(world.machine("n0"));
+        List<MemoryDisk> newest = copy();
+
+        for (int start = 0; start < 2; start++) {
+            restartOn(start == 0 ? old : copy());
+            assertHalted();
+        }
+
+        restartOn(newest);
+        assertThat(world.client().get(SALE).path("status").asString()).isEqualTo("completed");
+    }
+
+    @Test
+    void norDoTwoBesideAThirdThatRanOnAndLagged() {
+        List<MemoryDisk> old = copyAfterASale();
+        Runnable heal = FalseDeath.of(world.machine("n2"), world);
+        trade(world.machine("n0"));
+        world.wires().censorWith((_, _, packet) -> Censor.without(packet, _ -> true));
+        world.machines().subList(0, 2).forEach(Machine::cutPower);
+        heal.run();
+        time.passMs(1000);
+        world.wires().censorWith((_, _, packet) -> packet);
+        restartOn(old.subList(0, 2));
+
+        assertHalted();
+    }
+
+    @Test
+    void anOperatorCanAcceptTheLossAtOneNode() {
+        List<MemoryDisk> old = copyAfterASale();
+        trade(world.machine("n0"));
+        restartOn(old);
+        time.passMs(10_000);
+
+        Machine one = world.machine("n1");
+        one.kill();
+        one.acceptDataLoss(true);
+        one.start();
+        time.passMs(30_000);
+
+        assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(404);
+        assertThat(world.placement().orElseThrow().settings()).containsKey("paused/payouts");
+    }
+
+    @Test
+    void whileTheFeedIsDownOnlyPayoutsAndDenialsWait() {
+        List<MemoryDisk> own = copyAfterASale();
+        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
+        restartOn(own);
+
+        assertThat(world.client().await("PUT", SALE + "1?wait=9", Probe.CHECKOUT).text("status"))
+                .isEqualTo("completed");
+        assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(503);
+        assertThat(statusesOf(world, "PUT", PAYOUTS + "p", PAYOUT)).containsExactly(503);
+
+        world.gateway().intercept(_ -> null);
+        assertThat(world.client().await("PUT", PAYOUTS + "p?wait=9", PAYOUT).text("status"))
+                .isEqualTo("paid");
+    }
+
+    @Test
+    void oneNodeAtATimeRestartsWithoutTheFeed() {
+        copyAfterASale();
+        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
+        for (Machine each : world.machines()) {
+            each.cutPower();
+            each.start();
+            time.passMs(5000);
+        }
+
+        assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(404);
+    }
+
+    private List<MemoryDisk> copyAfterASale() {
+        world.found();
+        world.client().await("PUT", SALE + "0?wait=9", Probe.CHECKOUT);
+        time.passMs(10_000);
+        return copy();
+    }
+
+    private void trade(Machine at) {
+        Client client = world.client();
+        assertThat(client.await(() -> at, "PUT", PAYOUTS + "first?wait=9", PAYOUT).text("status"))
+                .isEqualTo("paid");
+        client.await(() -> at, "PUT", SALE + "?wait=9", Probe.CHECKOUT);
+    }
+
+    private void assertHalted() {
+        assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(503);
+        assertThat(statusesOf(world, "PUT", PAYOUTS + "second", PAYOUT)).containsExactly(503);
+        assertThat(world.machines())
+                .anyMatch(each -> each.node().view().replicas().get(1).state() == ReplicaStatus.State.HALTED);
+    }
+
+    private List<MemoryDisk> copy() {
+        return world.machines().stream().map(each -> each.disk().copy()).toList();
+    }
+
+    private void restartOn(List<MemoryDisk> disks) {
+        for (int each = 0; each < disks.size(); each++) {
+            world.machines().get(each).replaceDisk(disks.get(each));
+        }
+        world.machines().forEach(Machine::start);
+    }
+
+    /** All that a request gets while it is sent again and again for 20 s. */
+    static Set<Integer> statusesOf(World world, String method, String target, String json) {
+        Set<Integer> statuses = new TreeSet<>();
+        for (int sent = 0; sent < 200; sent++) {
+            world.client().call(world.machine("n0"), method, target, json, reply -> statuses.add(reply.status()));
+            world.time().passMs(100);
+        }
+        return statuses;
+    }
+}
