@@ -196,8 +196,9 @@ public final class Node {
 
     private void place() {
         lineage.onPlacement();
-        clock.witnesses()
-                .hearOperator(Long.parseLong(view.placement().settings().getOrDefault(TimeWitnesses.SETTING, "0")));
+        if (isFounded()) {
+            clock.onFounded();
+        }
         Set<Integer> onDisk = storage.unopened();
         for (Shard shard : view.placement().shards()) {
             if (!reactorOfShard.containsKey(shard.id())
@@ -363,6 +364,9 @@ public final class Node {
     public String whyNotReady() {
         if (!view.hasPlacement() && storage.clusterId() != View.NO_CLUSTER && !turnedAway.isEmpty()) {
             return "this node's data folder holds shards of another cluster; give it its own folder, or an empty one";
+        }
+        if (!clock.whyUnchecked().isEmpty()) {
+            return clock.whyUnchecked();
         }
         return lineage.whyRefused().isEmpty() ? readiness.whyNot() : lineage.whyRefused();
     }

@@ -27,9 +27,9 @@ record TimeRoute(ClusterClock clock) {
                     "now must be within %d s of this machine's clock, which says %s. If that is wrong, repair its time service"
                             .formatted(TimeWitnesses.TOLERANCE_MS / 1000, Json.time(clock.systemMs())));
         }
-        exchange.configure(
-                TimeWitnesses.SETTING,
-                Long.toString(nowMs),
-                () -> exchange.json(200, json -> json.writeStringProperty("now", Json.time(nowMs))));
+        exchange.configure(TimeWitnesses.SETTING, Long.toString(nowMs), () -> {
+            clock.witnesses().hearOperator(nowMs);
+            exchange.json(200, json -> json.writeStringProperty("now", Json.time(nowMs)));
+        });
     }
 }

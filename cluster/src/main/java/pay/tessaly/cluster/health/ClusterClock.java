@@ -42,6 +42,10 @@ public final class ClusterClock {
     static final long WITNESS_WAIT_MS = 10_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
+    private static final String UNWITNESSED = """
+            the nodes' clocks are over five minutes from their last run, or ahead of the gateway's, and no gateway's Date agrees \
+            with them. Payments wait until one does. If the clocks are right, run `tpay cluster confirm-time`""";
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /**
@@ -106,6 +110,8 @@ public final class ClusterClock {
     private volatile Trust trust = Trust.NONE;
     private boolean inDoubt;
     private boolean awaitsWitness;
+    private boolean hasClusterRun;
+    private volatile boolean lacksWitness;
     private volatile long firstHeardMs = NEVER;
     private volatile @Nullable Step step;
 
@@ -148,7 +154,8 @@ public final class ClusterClock {
 
     public boolean wantsWitness() {
         Step seen = step;
-        return (seen != null && isLarge(seen.toOffsetMs)) || (awaitsWitness && !isConfirmed());
+        return (seen != null && isLarge(seen.toOffsetMs))
+                || (!isConfirmed() && (awaitsWitness || lacksWitness || witnesses.areAllMissing()));
     }
 
     public long systemMs() {
@@ -227,38 +234,61 @@ public final class ClusterClock {
         if (!checked.isEmpty()) {
             adopt(median(checked), own);
         } else if (poll.silent == 0 && allAgree(clocks, own)) {
-            startAt(own, waitedMs, TimeWitnesses.LONG_STOP_MS, time -> adopt(time, own));
+            startAt(own, waitedMs, time -> settle(time, own, poll));
         } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
-            startAt(most.getAsLong(), waitedMs, TimeWitnesses.LONG_STOP_MS, time -> adopt(time, own));
+            startAt(most.getAsLong(), waitedMs, time -> settle(time, own, poll));
         } else if (poll.isComplete() || waitedMs >= patienceMs(poll)) {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
-            startAt(
-                    poll.isComplete() ? median(clocks) : clocks.getFirst(),
-                    waitedMs,
-                    TimeWitnesses.LARGE_STEP_MS,
-                    this::guess);
+            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), waitedMs, this::guess);
         }
         inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
     }
 
     /** Every time that a starting node takes from clocks, and not from a running peer, passes the witnesses here. */
-    private void startAt(long agreed, long waitedMs, long longestStopMs, LongConsumer take) {
+    private void startAt(long agreed, long waitedMs, LongConsumer take) {
         if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
             return;
         }
-        OptionalLong lastRun = witnesses.insteadOfUnwitnessed(agreed, longestStopMs);
-        if (lastRun.isPresent()) {
-            // Only a guess, since a peer may have run much later.
-            offsetMs = lastRun.getAsLong();
-            trust = Trust.GUESSED;
-        } else {
-            take.accept(witnesses.atStart(agreed));
+        if (witnesses.leaveOpen(agreed)) {
+            awaitWitness();
+            return;
         }
+        take.accept(witnesses.atStart(agreed));
         if (agree(agreed, offsetMs)) {
             step = null;
         } else {
             noteStep(agreed);
         }
+    }
+
+    private void awaitWitness() {
+        if (!isChecked() && !lacksWitness) {
+            lacksWitness = true;
+            LOG.error(UNWITNESSED);
+            health.fail(CHECK, UNWITNESSED);
+        }
+    }
+
+    /** Empty unless this node is starting, and waits to be told the time. */
+    public String whyUnchecked() {
+        return lacksWitness && !isChecked() ? UNWITNESSED : "";
+    }
+
+    /** A node with an empty folder mustn't confirm a time to peers that have a reason to doubt it. */
+    private void settle(long agreed, long own, Poll poll) {
+        if (hasClusterRun
+                && witnesses.areSilentOn(agreed)
+                && !poll.peers.stream().allMatch(Reading::guesses)) {
+            offsetMs = agreed;
+            trust = Trust.GUESSED;
+        } else {
+            adopt(agreed, own);
+        }
+    }
+
+    /** The cluster has been founded, so peers may know of a last run. */
+    public void onFounded() {
+        hasClusterRun = true;
     }
 
     /** A peer that guesses has done the waiting. Its guess isn't taken over, since this node may hear an earlier clock. */

@@ -9,7 +9,7 @@ import pay.tessaly.cluster.host.Loop;
  * {@link ClusterClock} may call it.
  */
 public final class TimeWitnesses {
-    /** The cluster's setting that holds the last time which an operator confirmed, in milliseconds since 1970. */
+    /** The cluster's setting that holds the last time which an operator confirmed, in milliseconds since 1970. Nodes of 0.5 go by it. */
     public static final String SETTING = "confirmed-time";
 
     /** A larger step of the members' clocks needs a witness. */
@@ -18,17 +18,13 @@ public final class TimeWitnesses {
     /** A witness this close to the new time is further from the old one. */
     public static final long TOLERANCE_MS = LARGE_STEP_MS / 2;
 
-    /** A cluster that seems to have been stopped for longer is likelier to have wrong clocks. */
-    static final long LONG_STOP_MS = 14 * 86_400_000L;
-
     private final Loop system;
     /** The time, if none had passed between the last run and this one. */
     private final OptionalLong lastRunOffsetMs;
 
     private boolean hasServiceAnswered;
     private OptionalLong serviceOffsetMs = OptionalLong.empty();
-    private OptionalLong operatorOffsetMs = OptionalLong.empty();
-    private OptionalLong operatorSaidMs = OptionalLong.empty();
+    private volatile OptionalLong operatorOffsetMs = OptionalLong.empty();
 
     /** @param lastRunMs the cluster's time when this node last ran */
     public TimeWitnesses(Loop system, OptionalLong lastRunMs) {
@@ -42,12 +38,9 @@ public final class TimeWitnesses {
         hasServiceAnswered = true;
     }
 
-    /** Only a change says something about the present. The first value that a run hears may be of any age. */
+    /** On any thread of the node that was asked. Others might hear of it too late, so they follow this node's time instead. */
     public void hearOperator(long wallMs) {
-        if (wallMs != operatorSaidMs.orElse(wallMs)) {
-            operatorOffsetMs = OptionalLong.of(wallMs - system.nowMs());
-        }
-        operatorSaidMs = OptionalLong.of(wallMs);
+        operatorOffsetMs = OptionalLong.of(wallMs - system.nowMs());
     }
 
     boolean confirm(long offsetMs) {
@@ -76,13 +69,25 @@ public final class TimeWitnesses {
                 : offsetMs;
     }
 
-    /** The time of the last run, if the clocks are long after it and nobody has said whether they are right. */
-    OptionalLong insteadOfUnwitnessed(long offsetMs, long longestStopMs) {
-        return lastRunOffsetMs.stream()
-                .filter(last -> offsetMs - last > longestStopMs
-                        && !confirm(offsetMs)
-                        && serviceOffsetMs.stream().allMatch(this::isBeforeLastRun))
-                .findAny();
+    /**
+     * Whether a node that starts has a reason to doubt this time, and knows no better one. It must then wait. If the clocks were right and
+     * it went on from its last run, what it accepted meanwhile would expire early by the length of the stop.
+     */
+    boolean leaveOpen(long offsetMs) {
+        return !confirm(offsetMs)
+                && (lastRunOffsetMs.isEmpty()
+                        ? serviceOffsetMs.stream().anyMatch(service -> offsetMs - service > LARGE_STEP_MS)
+                        : isFarFromLastRun(offsetMs) && serviceOffsetMs.stream().allMatch(this::isBeforeLastRun));
+    }
+
+    /** Whether there is no last run, and the service has yet to answer. */
+    boolean areAllMissing() {
+        return lastRunOffsetMs.isEmpty() && !hasServiceAnswered;
+    }
+
+    /** Whether nothing but the clocks speaks for or against this time. */
+    boolean areSilentOn(long offsetMs) {
+        return lastRunOffsetMs.isEmpty() && !confirm(offsetMs);
     }
 
     private boolean isFarFromLastRun(long offsetMs) {

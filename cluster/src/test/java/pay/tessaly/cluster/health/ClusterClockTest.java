@@ -2,6 +2,7 @@ package pay.tessaly.cluster.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
@@ -9,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.health.ClusterClock.Poll;
 import pay.tessaly.cluster.health.ClusterClock.Reading;
 import pay.tessaly.cluster.host.VirtualLoop;
@@ -20,12 +20,10 @@ class ClusterClockTest {
 
     private final VirtualLoop system = new VirtualLoop();
     private final NodeHealth health = new NodeHealth();
-    private ClusterClock clock = start(OptionalLong.empty(), 0);
+    private ClusterClock clock = start(OptionalLong.empty());
 
-    private ClusterClock start(OptionalLong lastRunMs, long lastConfirmedMs) {
-        TimeWitnesses witnesses = new TimeWitnesses(system, lastRunMs);
-        witnesses.hearOperator(lastConfirmedMs);
-        return new ClusterClock(system, health, witnesses);
+    private ClusterClock start(OptionalLong lastRunMs) {
+        return new ClusterClock(system, health, new TimeWitnesses(system, lastRunMs));
     }
 
     private static Reading starting(long errorMs) {
@@ -130,7 +128,6 @@ class ClusterClockTest {
             30,  1,   1
             -30, 1,   1
             1,   1,   1
-            1,   -30, 1
             1,   30,  1
             0,   30,  0
             """)
@@ -142,42 +139,49 @@ class ClusterClockTest {
         assertThat(clock.isConfirmed()).isTrue();
     }
 
+    /** With four peers to ask, those that start are a minority. */
+    @ParameterizedTest
+    @CsvSource({"2, 1, true", "2, 1, false", "2, 7, true", "2, 30, true", "2, -1, true", "4, 1, false", "4, 30, true"})
+    void aStartFarFromTheLastRunWaitsForAWitness(int asked, long days, boolean doesServiceAnswer) {
+        startAfterARun(days * DAY_MS);
+        if (doesServiceAnswer) {
+            clock.witnesses().hearService(OptionalLong.empty());
+        }
+        Reading[] peers =
+                Collections.nCopies(4 / asked, starting(days * DAY_MS)).toArray(Reading[]::new);
+        errorAfter(asked, peers);
+        system.pass(2 * ClusterClock.MAX_UNDECIDED_MS);
+        errorAfter(asked, peers);
+        assertThat(clock.isChecked()).isFalse();
+        assertThat(clock.wantsWitness()).isTrue();
+        assertThat(fails()).isTrue();
+
+        clock.witnesses().hearOperator(system.nowMs() + days * DAY_MS);
+        assertThat(errorAfter(asked, peers)).isEqualTo(days * DAY_MS);
+        assertThat(clock.isChecked()).isTrue();
+        assertThat(clock.isConfirmed()).isEqualTo(asked == 2);
+        assertThat(fails()).isFalse();
+    }
+
     @Test
-    void aColdStartWaitsOnlyBrieflyForASilentService() {
+    void aServiceThatIsBehindTheLastRunIsNoWitness() {
         startAfterARun(DAY_MS);
+        clock.witnesses().hearService(OptionalLong.of(system.nowMs() - MONTH_MS));
+
+        assertThat(errorAfter(2, starting(DAY_MS), starting(DAY_MS))).isEqualTo(DAY_MS);
+        assertThat(clock.isChecked()).isFalse();
+    }
+
+    @Test
+    void aFirstStartWaitsWhileTheClocksAreAheadOfTheService() {
+        system.setWallErrorMs(DAY_MS);
+        clock.witnesses().hearService(OptionalLong.of(system.nowMs()));
         errorAfter(2, starting(DAY_MS), starting(DAY_MS));
         assertThat(clock.isChecked()).isFalse();
-        system.pass(ClusterClock.WITNESS_WAIT_MS);
-        assertThat(errorAfter(2, starting(DAY_MS), starting(DAY_MS))).isEqualTo(DAY_MS);
+
+        system.setWallErrorMs(0);
+        assertThat(errorAfter(2, starting(0), starting(0))).isZero();
         assertThat(clock.isConfirmed()).isTrue();
-    }
-
-    @Test
-    void aLongStopNeedsAWitness() {
-        startAfterARun(MONTH_MS);
-        clock.witnesses().hearService(OptionalLong.empty());
-        assertThat(errorAfter(2, starting(MONTH_MS), starting(MONTH_MS))).isZero();
-        assertThat(clock.isChecked()).isTrue();
-        assertThat(fails()).isTrue();
-        clock.witnesses().hearOperator(system.nowMs() + MONTH_MS);
-        assertThat(errorAfter(2, starting(MONTH_MS), starting(MONTH_MS))).isEqualTo(MONTH_MS);
-        assertThat(clock.isConfirmed()).isTrue();
-    }
-
-    @Test
-    void aMinorityThatGuessesNeedsAWitnessForALongStopToo() {
-        long lastRunMs = system.nowMs();
-        startAfterARun(MONTH_MS);
-        clock.witnesses().hearService(OptionalLong.empty());
-        errorAfter(4, starting(MONTH_MS));
-        system.pass(ClusterClock.MAX_UNDECIDED_MS);
-        assertThat(errorAfter(4, starting(MONTH_MS))).isZero();
-        assertThat(clock.isChecked()).isTrue();
-        assertThat(clock.on(system).mostMsSince(lastRunMs)).isGreaterThan(MONTH_MS);
-
-        clock.witnesses().hearOperator(system.nowMs() + MONTH_MS);
-        assertThat(errorAfter(4, starting(MONTH_MS))).isEqualTo(MONTH_MS);
-        assertThat(clock.isConfirmed()).isFalse();
     }
 
     @Test
@@ -189,38 +193,9 @@ class ClusterClockTest {
         assertThat(errorAfter(2, starting(3 * DAY_MS), starting(4 * DAY_MS))).isZero();
     }
 
-    @Test
-    void aMinorityNeedsAWitnessForAShortStopToo() {
-        startAfterARun(DAY_MS);
-        errorAfter(4, starting(DAY_MS));
-        system.pass(ClusterClock.MAX_UNDECIDED_MS);
-
-        assertThat(errorAfter(4, starting(DAY_MS))).isZero();
-        assertThat(clock.isChecked()).isTrue();
-    }
-
-    @Test
-    void aTimeThatWasConfirmedBeforeTheStartIsNoWitness() {
-        clock = start(OptionalLong.empty(), -MONTH_MS);
-        errorAfter(2, running(0), running(0));
-        errorAfter(2, running(-MONTH_MS), running(-MONTH_MS));
-        system.pass(ClusterClock.LASTING_MS);
-
-        assertThat(errorAfter(2, running(-MONTH_MS), running(-MONTH_MS))).isZero();
-    }
-
-    @Test
-    @ExpectedToFail(value = "wrong-clocks-are-believed", withExceptions = AssertionError.class)
-    void clocksThatAllStartAWeekAheadAreNotBelieved() {
-        startAfterARun(7 * DAY_MS);
-        clock.witnesses().hearService(OptionalLong.empty());
-
-        assertThat(errorAfter(2, starting(7 * DAY_MS), starting(7 * DAY_MS))).isZero();
-    }
-
     private void startAfterARun(long laterMs) {
         system.setWallErrorMs(laterMs);
-        clock = start(OptionalLong.of(system.nowMs()), 0);
+        clock = start(OptionalLong.of(system.nowMs()));
     }
 
     @Test

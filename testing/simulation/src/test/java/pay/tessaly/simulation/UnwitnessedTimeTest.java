@@ -1,0 +1,45 @@
+package pay.tessaly.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+class UnwitnessedTimeTest {
+    private static final long WEEK_MS = 7 * 86_400_000L;
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clocksThatAllStartAWeekAheadLeadNoShardUntilAnOperatorAgrees(boolean isOneFolderEmpty) {
+        world.found();
+        time.passMs(3000);
+        world.machines().forEach(Machine::kill);
+        if (isOneFolderEmpty) {
+            world.machine("n2").wipe();
+        }
+        world.gateway().intercept(_ -> Response.NO_ANSWER);
+        world.machines().forEach(machine -> machine.setWallErrorMs(WEEK_MS));
+        world.machines().forEach(Machine::start);
+
+        assertThat(time.passUntil(this::isLed, 90_000)).isFalse();
+        assertThat(world.machine("n0").node().whyNotReady()).contains("confirm-time");
+
+        Instant now = Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + WEEK_MS);
+        world.client().await("PUT", "/v1/cluster/time", "{\"now\":\"" + now + "\"}");
+        assertThat(time.passUntil(this::isLed, 5000)).isTrue();
+    }
+
+    private boolean isLed() {
+        return world.machines().stream().anyMatch(machine -> machine.leads(1));
+    }
+}
