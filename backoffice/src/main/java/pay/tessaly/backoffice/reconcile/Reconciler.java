@@ -112,7 +112,8 @@ final class Reconciler implements Duty {
                 leader.continuity(),
                 state.books(),
                 references,
-                () -> leader.gate().isStandby() || RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE);
+                () -> leader.gate().isStandby()
+                        || RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE);
         unarchived = new UnarchivedRows(state);
         if (leader.gate().isStandby()) {
             matching.standBy(unarchived::notice);
@@ -285,7 +286,8 @@ final class Reconciler implements Duty {
         FeedRelay own = relays.get(cursor.gateway);
         FeedBatch cached = own == null ? null : own.serve(shard -> shard == self, cursor.feed, cursor.fetchedSeq);
         if (cached == null) {
-            source(cursor.gateway).fetch(false, cursor.feed, cursor.fetchedSeq, batch -> leader.ifLeading(() -> take.accept(batch)));
+            source(cursor.gateway)
+                    .fetch(false, cursor.feed, cursor.fetchedSeq, batch -> leader.ifLeading(() -> take.accept(batch)));
         } else {
             take.accept(cached);
         }

@@ -1,14 +1,13 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.base.Evicted;
-import pay.tessaly.engine.gateway.Settlements;
-import pay.tessaly.engine.gateway.References;
-import pay.tessaly.cluster.statemachine.Continuity;
-import pay.tessaly.money.reconcile.Books;
-
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import pay.tessaly.base.Evicted;
+import pay.tessaly.cluster.statemachine.Continuity;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.saga.OperationRef;
 
 /**
  * Settles a shard's {@link Continuity} by the gateways' feeds, which don't go back with the disks. An intent commits before its call
@@ -45,7 +44,8 @@ final class RollbackCheck {
     private void check(Settlements.Row row) {
         OperationRef ref = row.type().isLateFact() ? null : references.parse(row.reference());
         if (ref != null && books.ownership().owns(ref.owner()) && books.neverMeant(ref)) {
-            continuity.refute("a gateway has settled " + references.reference(ref) + ", of which the shard knows nothing");
+            continuity.refute(
+                    "a gateway has settled " + references.reference(ref) + ", of which the shard knows nothing");
         }
     }
 

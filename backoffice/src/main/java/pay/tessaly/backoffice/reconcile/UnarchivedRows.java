@@ -2,12 +2,10 @@ package pay.tessaly.backoffice.reconcile;
 
 import java.util.BitSet;
 import java.util.List;
-import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Reconciliation;
 import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.money.saga.Step;
 
 /** In a standby, the rows of this cluster's own payments that its archive can't explain. */
 final class UnarchivedRows {

@@ -140,8 +140,11 @@ final class Supervisor implements LeaderRole {
         for (String address : roster.namesakesOf(last.member().name())) {
             failures.add(new HealthReport.Failure(
                     HealthReport.NAME_CHECK,
-                    "two processes hold this name, at %s and %s; stop the second"
-                            .formatted(last.member().address(), address)));
+                    address.equals(Sighting.SAME_ADDRESS)
+                            ? "two processes hold this name, both at "
+                                    + last.member().address() + "; stop the old one"
+                            : "two processes hold this name, at %s and %s; stop the second"
+                                    .formatted(last.member().address(), address)));
         }
         return new HealthReport(last.health().impaired(), failures);
     }

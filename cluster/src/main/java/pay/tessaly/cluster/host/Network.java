@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.host;
 
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Carries packets to other nodes. It may lose, delay or reorder them, but never alters or repeats one. */
@@ -13,4 +14,14 @@ public interface Network {
 
     /** The listener gets a peer's address, on any thread, whenever the connection that was in use for it closes. */
     default void onClosed(Consumer<String> listener) {}
+
+    /** The addresses from which two live processes speak. */
+    default Set<String> sharedAddresses() {
+        return Set.of();
+    }
+
+    /** For how long peers have sent this node nothing, but that its address leads them to another process. */
+    default long supplantedMs() {
+        return 0;
+    }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -27,11 +28,14 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
@@ -74,7 +78,7 @@ public final class PeerNetwork implements Network {
     }
 
     /** A connection that a peer dialled from the loop with the same number. */
-    private record Accepted(Channel channel, Handshake.Identity peer) {}
+    private record Accepted(Channel channel, Handshake.Identity peer, AtomicBoolean hasSpoken) {}
 
     /** Mutual TLS. The handshake over the cluster's secret still follows. */
     public record Tls(SslContext accepting, SslContext dialling) {}
@@ -92,6 +96,7 @@ public final class PeerNetwork implements Network {
     private final SecretKeySpec secret;
     private final List<Map<String, Link>> linksByLoop;
     private final List<Map<String, Accepted>> acceptedByLoop;
+    private final SharedAddresses sharing = new SharedAddresses();
     private volatile BiConsumer<String, byte[]> receiver = (_, _) -> {};
     private volatile Consumer<String> onClosed = _ -> {};
 
@@ -128,7 +133,18 @@ public final class PeerNetwork implements Network {
         onClosed = listener;
     }
 
-    public void listen(EventLoopGroup group, InetSocketAddress address, BiConsumer<String, byte[]> receiver) {
+    @Override
+    public Set<String> sharedAddresses() {
+        return sharing.shared();
+    }
+
+    @Override
+    public long supplantedMs() {
+        return sharing.supplantedMs();
+    }
+
+    /** Returns the listening socket. */
+    public Channel listen(EventLoopGroup group, InetSocketAddress address, BiConsumer<String, byte[]> receiver) {
         this.receiver = receiver;
         var bound = new ServerBootstrap()
                 .group(group)
@@ -138,11 +154,13 @@ public final class PeerNetwork implements Network {
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT)
                 .childHandler(pipeline(null, (channel, peer) -> {
                     forget(channel);
+                    var accepted = new Accepted(channel, peer, new AtomicBoolean());
                     receive(channel, packet -> {
                         if (packet.length == 1) {
-                            moveTo(Byte.toUnsignedInt(packet[0]), new Accepted(channel, peer));
+                            moveTo(Byte.toUnsignedInt(packet[0]), accepted);
                         } else {
-                            receiver.accept(peer.address(), packet);
+                            accepted.hasSpoken.setOpaque(true);
+                            deliver(peer, packet);
                         }
                     });
                 }))
@@ -151,6 +169,16 @@ public final class PeerNetwork implements Network {
         if (!bound.isSuccess()) {
             throw new IllegalArgumentException(
                     "can't listen on " + address + ": " + bound.cause().getMessage());
+        }
+        return bound.channel();
+    }
+
+    private void deliver(Handshake.Identity peer, byte[] packet) {
+        if (packet.length == 0) {
+            sharing.onToldOfRival();
+        } else {
+            sharing.onPacket();
+            receiver.accept(peer.address(), packet);
         }
     }
 
@@ -178,6 +206,49 @@ public final class PeerNetwork implements Network {
         acceptedByLoop.get(loop).put(address, accepted);
         accepted.channel.closeFuture().addListener(_ -> acceptedByLoop.get(loop).remove(address, accepted));
         share(loop, address);
+        if (loop == 0) {
+            long periodMs = SharedAddresses.CHECK_EVERY_MS;
+            var checks = loops.getFirst()
+                    .scheduleWithFixedDelay(() -> checkAddress(accepted), periodMs, periodMs, TimeUnit.MILLISECONDS);
+            accepted.channel.closeFuture().addListener(_ -> checks.cancel(false));
+        }
+    }
+
+    /**
+     * An old connection outlives the move of a DNS name, so peers could for ever send to different processes. If another than the
+     * linked one speaks from an address, a new dialling decides who has it. The other is told, by an empty packet.
+     */
+    private void checkAddress(Accepted accepted) {
+        String address = accepted.peer.address();
+        Link link = linksByLoop.getFirst().get(address);
+        if (!accepted.hasSpoken.getAndSet(false)
+                || link == null
+                || link.peer == null
+                || link.peer.equals(accepted.peer)) {
+            return;
+        }
+        open(
+                0,
+                address,
+                (channel, holder) -> {
+                    channel.close();
+                    IntStream.range(0, loops.size())
+                            .forEach(loop -> loops.get(loop).execute(() -> keepOnly(holder, loop, address)));
+                    if (holder.address().equals(address)
+                            && !holder.equals(accepted.peer)
+                            && requiredLevel.get().atLeast(FeatureLevel.V0_6)) {
+                        sharing.noteShared(address);
+                        accepted.channel.writeAndFlush(Unpooled.copyInt(0));
+                    }
+                },
+                () -> {});
+    }
+
+    private void keepOnly(Handshake.Identity holder, int loop, String address) {
+        Link link = linksByLoop.get(loop).get(address);
+        if (link != null && link.proven != null && !holder.equals(link.peer)) {
+            link.proven.close();
+        }
     }
 
     /**
@@ -225,19 +296,40 @@ public final class PeerNetwork implements Network {
 
     private Link dial(int loop, String address) {
         Link link = new Link();
+        open(
+                loop,
+                address,
+                (channel, peer) -> {
+                    receive(channel, packet -> deliver(peer, packet));
+                    link.peer = peer;
+                    use(channel, loop, address, link);
+                    send(loop, address, new byte[] {(byte) loop});
+                    link.waiting.forEach(packet -> send(loop, address, packet));
+                    link.waiting.clear();
+                    share(loop, address);
+                },
+                () -> {
+                    if (link.proven == null) {
+                        redialLater(loop, address, link);
+                    }
+                });
+        return link;
+    }
+
+    /** @param onEnd runs when the connection has closed, or couldn't be made */
+    private void open(int loop, String address, BiConsumer<Channel, Handshake.Identity> onProven, Runnable onEnd) {
         InetSocketAddress peer = parse(address);
         // Netty's own look-up would block the loop for as long as the name server takes.
         Thread.startVirtualThread(() -> {
             InetSocketAddress found = resolve(peer);
             loops.get(loop).execute(() -> {
                 if (found.isUnresolved()) {
-                    redialLater(loop, address, link);
+                    onEnd.run();
                 } else {
-                    connect(loop, address, found, link);
+                    connect(loop, found, pipeline(peer, onProven), onEnd);
                 }
             });
         });
-        return link;
     }
 
     /** Any of the name's addresses, so that redialling comes to one that works. */
@@ -250,33 +342,21 @@ public final class PeerNetwork implements Network {
         }
     }
 
-    private void connect(int loop, String address, InetSocketAddress found, Link link) {
+    private void connect(int loop, InetSocketAddress found, ChannelInitializer<Channel> pipeline, Runnable onEnd) {
         ChannelFuture dialled = new Bootstrap()
                 .group(loops.get(loop))
                 .channel(EpollSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DIAL_TIMEOUT_MS)
                 .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT)
-                .handler(pipeline(parse(address), (channel, peer) -> {
-                    receive(channel, packet -> receiver.accept(peer.address(), packet));
-                    link.peer = peer;
-                    use(channel, loop, address, link);
-                    send(loop, address, new byte[] {(byte) loop});
-                    link.waiting.forEach(packet -> send(loop, address, packet));
-                    link.waiting.clear();
-                    share(loop, address);
-                }))
+                .handler(pipeline)
                 .connect(found);
         dialled.addListener(_ -> {
             // If no socket could be made, the channel is a stand-in that never closes.
             if (dialled.isSuccess()) {
-                dialled.channel().closeFuture().addListener(_ -> {
-                    if (link.proven == null) {
-                        redialLater(loop, address, link);
-                    }
-                });
+                dialled.channel().closeFuture().addListener(_ -> onEnd.run());
             } else {
-                redialLater(loop, address, link);
+                onEnd.run();
             }
         });
     }

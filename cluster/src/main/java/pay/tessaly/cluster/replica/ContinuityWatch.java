@@ -185,7 +185,8 @@ final class ContinuityWatch implements Continuity {
 
     private void broadcast(State word) {
         if (claim.isRequired()) {
-            link.broadcast(Kind.CONTINUITY, out -> out.choice(word).number(doubtId).text(evidence));
+            link.broadcast(
+                    Kind.CONTINUITY, out -> out.choice(word).number(doubtId).text(evidence));
         }
     }
 
@@ -228,7 +229,10 @@ final class ContinuityWatch implements Continuity {
             doubt();
         }
         if (isAssured()) {
-            link.send(from, Kind.CONTINUITY, out -> out.choice(State.ASSURED).number(id).flag(isWatched()));
+            link.send(
+                    from,
+                    Kind.CONTINUITY,
+                    out -> out.choice(State.ASSURED).number(id).flag(isWatched()));
         }
     }
 
@@ -242,7 +246,8 @@ final class ContinuityWatch implements Continuity {
     private void onPeer(int from, boolean isAssured) {
         assuredPeers.put(from, isAssured);
         long unsure = IntStream.range(0, shard.replicas())
-                .filter(each -> !assuredPeers.getOrDefault(each, false) && !log.mark().saysOut(each))
+                .filter(each ->
+                        !assuredPeers.getOrDefault(each, false) && !log.mark().saysOut(each))
                 .count();
         if (state == State.DOUBTED && hasStarted && unsure < shard.majority()) {
             assure();

@@ -1,7 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.cluster.statemachine.Continuity;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +23,7 @@ import pay.tessaly.cluster.route.Malformed;
 import pay.tessaly.cluster.route.Oversized;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.Tick;
+import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;

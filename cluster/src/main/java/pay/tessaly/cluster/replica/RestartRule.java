@@ -11,10 +11,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encodable;
-import pay.tessaly.base.Encoder;
-import pay.tessaly.base.TaggedFields;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
@@ -188,7 +184,8 @@ final class RestartRule {
     private boolean isLossCovered() {
         return log.lost().equals(LogPosition.EMPTY)
                 || (hasEnoughReports()
-                        && reports.values().stream().anyMatch(report -> !report.last().isBefore(log.lost())));
+                        && reports.values().stream()
+                                .anyMatch(report -> !report.last().isBefore(log.lost())));
     }
 
     /** @param mayHaveLostData false while the cluster or the shard is being founded */
@@ -255,8 +252,9 @@ final class RestartRule {
      * a replica that has its past needs only a majority to have saved it.
      */
     private boolean isClaimSaved() {
-        long saved =
-                reports.values().stream().filter(report -> !report.standing().isUnsaved()).count();
+        long saved = reports.values().stream()
+                .filter(report -> !report.standing().isUnsaved())
+                .count();
         return saved == reports.size() || (saved >= Shard.minorityOf(replicas) && !waitsForAbsent && !isUnfilled());
     }
 
@@ -273,7 +271,9 @@ final class RestartRule {
         LogPosition commit = reports.values().stream()
                 .map(report -> report.standing().committed())
                 .reduce(LogPosition.EMPTY, LogPosition::max);
-        return replicasThat(each -> !isKnownOld(each) && hasReached(each, commit)).size() >= Shard.majorityOf(replicas);
+        return replicasThat(each -> !isKnownOld(each) && hasReached(each, commit))
+                        .size()
+                >= Shard.majorityOf(replicas);
     }
 
     private boolean hasReached(int replicaId, LogPosition entry) {
@@ -319,7 +319,9 @@ final class RestartRule {
 
     private boolean isKnownOld(int replicaId) {
         Report report = reports.get(replicaId);
-        return replicaId == assignment % replicas ? isOld() : report != null && report.standing().isOld();
+        return replicaId == assignment % replicas
+                ? isOld()
+                : report != null && report.standing().isOld();
     }
 
     /** No commit rests on one that is out. One that was abandoned has lost whatever it had. */
@@ -336,7 +338,8 @@ final class RestartRule {
     /** This log's own word excuses no report. It only keeps a move that waited for its new host from counting as a lost disk. */
     private QuorumMark furthestMark() {
         return reports.values().stream()
-                .filter(report -> log.last().isBefore(report.last()) && report.last().equals(furthestReported()))
+                .filter(report ->
+                        log.last().isBefore(report.last()) && report.last().equals(furthestReported()))
                 .findFirst()
                 .map(Report::mark)
                 .orElseGet(log::mark);

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.io;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -18,6 +19,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Network;
 
 /** What a stranger at the port between nodes can cost a node. */
@@ -35,13 +39,13 @@ class PeerNetworkTest {
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
     private final BlockingQueue<Integer> receivedSizes = new LinkedBlockingQueue<>();
     private final int port = freePort();
+    private final PeerNetwork listener = network("secret");
 
     PeerNetworkTest() throws IOException {
-        network("secret")
-                .listen(
-                        group,
-                        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-                        (_, packet) -> receivedSizes.add(packet.length));
+        listener.listen(
+                group,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                (_, packet) -> receivedSizes.add(packet.length));
     }
 
     @AfterEach
@@ -100,6 +104,42 @@ class PeerNetworkTest {
         PeerNetwork peer = network("secret");
         group.execute(() -> peer.send(0, "localhost:" + port, new byte[7]));
         assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
+    }
+
+    /** The old process stops listening, which is how its address comes to lead elsewhere. */
+    @Test
+    void aKeptConnectionYieldsToTheAddressesNewHolder() throws Exception {
+        InetSocketAddress at = new InetSocketAddress(InetAddress.getLoopbackAddress(), freePort());
+        String address = "127.0.0.1:" + at.getPort();
+        PeerNetwork old = new PeerNetwork(List.of(group.next()), address, "secret", null);
+        PeerNetwork fresh = new PeerNetwork(List.of(group.next()), address, "secret", null);
+        AtomicBoolean oldHeard = new AtomicBoolean();
+        AtomicBoolean freshHeard = new AtomicBoolean();
+        listener.require(() -> FeatureLevel.V0_6);
+        Channel oldPort = old.listen(group, at, (_, _) -> oldHeard.set(true));
+        keepSending(listener, address);
+        keepSending(old, "127.0.0.1:" + port);
+        waitUntil(oldHeard::get);
+
+        oldPort.close().sync();
+        fresh.listen(group, at, (_, _) -> freshHeard.set(true));
+        keepSending(fresh, "127.0.0.1:" + port);
+
+        waitUntil(() -> freshHeard.get()
+                && old.supplantedMs() > 0
+                && listener.sharedAddresses().contains(address));
+        assertThat(fresh.supplantedMs()).isZero();
+    }
+
+    private void keepSending(PeerNetwork from, String to) {
+        var _ = group.scheduleWithFixedDelay(() -> from.send(0, to, new byte[7]), 0, 50, TimeUnit.MILLISECONDS);
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        for (int waitedMs = 0; !condition.getAsBoolean(); waitedMs += 10) {
+            assertThat(waitedMs).isLessThan(2 * PATIENCE_MS);
+            Thread.sleep(10);
+        }
     }
 
     @Test

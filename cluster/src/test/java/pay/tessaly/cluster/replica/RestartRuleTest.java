@@ -120,12 +120,16 @@ class RestartRuleTest {
         start(3, false);
         hear(1, 1, 5, false);
         hear(2, 1, 5, false);
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1, false, STARTING).damaged())
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3)
+                        .report(1, false, STARTING)
+                        .damaged())
                 .isTrue();
 
         Logs.grow(log, 2);
         assertThat(rule.report(1, false, STARTING).damaged()).isFalse();
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3).report(1, false, STARTING).damaged())
+        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3)
+                        .report(1, false, STARTING)
+                        .damaged())
                 .isFalse();
         assertThat(new RestartRule(log, NONCE, ASSIGNMENT + 1, 3)
                         .report(1, false, STARTING)
@@ -172,7 +176,9 @@ class RestartRuleTest {
     @Test
     void onlyALeaderReportsEntriesThatItHasYetToSync() {
         start(5, true);
-        assertThat(List.of(rule.report(1, true, STARTING).last(), rule.report(1, false, STARTING).last()))
+        assertThat(List.of(
+                        rule.report(1, true, STARTING).last(),
+                        rule.report(1, false, STARTING).last()))
                 .containsExactly(at(5), at(0));
     }
 

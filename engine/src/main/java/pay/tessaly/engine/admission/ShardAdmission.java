@@ -132,7 +132,11 @@ public final class ShardAdmission {
 
     /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(List<GatewayBudget> gateways, int wanted) {
-        return whyFull(true) == null && !leader.gate().isBehind() && leader.continuity().isAssured() ? takeSpare(gateways, Work.RUN, wanted) : 0;
+        return whyFull(true) == null
+                        && !leader.gate().isBehind()
+                        && leader.continuity().isAssured()
+                ? takeSpare(gateways, Work.RUN, wanted)
+                : 0;
     }
 
     private int takeSpare(List<GatewayBudget> gateways, Work work, int wanted) {

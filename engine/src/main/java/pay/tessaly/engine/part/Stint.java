@@ -1,8 +1,7 @@
 package pay.tessaly.engine.part;
 
-import pay.tessaly.cluster.statemachine.Continuity;
-
 import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 

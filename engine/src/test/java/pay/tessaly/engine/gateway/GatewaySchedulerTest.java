@@ -1,7 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import pay.tessaly.cluster.statemachine.Continuity;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.SteppedLoop;

@@ -89,7 +89,8 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
     /** Whether no leader that had only this shard's commits can have made this call. */
     default boolean neverMeant(OperationRef ref) {
         boolean hasOwnSaga = ref.kind() == OperationRef.Kind.REFUND || ref.kind() == OperationRef.Kind.PAYOUT;
-        return shard().find(hasOwnSaga ? Saga.key(ref.owner(), ref.part()) : ref.owner()) == null || isUnaskedCapture(ref);
+        return shard().find(hasOwnSaga ? Saga.key(ref.owner(), ref.part()) : ref.owner()) == null
+                || isUnaskedCapture(ref);
     }
 
     default boolean isUnaskedCapture(OperationRef ref) {

@@ -1,17 +1,17 @@
 package pay.tessaly.simulation;
 
-import pay.tessaly.simulation.world.MemoryDisk;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Wires;

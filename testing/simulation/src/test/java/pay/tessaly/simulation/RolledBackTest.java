@@ -1,26 +1,25 @@
 package pay.tessaly.simulation;
 
-import pay.tessaly.base.FeatureLevel;
-import org.junit.jupiter.params.provider.ValueSource;
-import pay.tessaly.simulation.world.Machine;
-import pay.tessaly.cluster.placement.ReplicaStatus;
-import pay.tessaly.simulation.world.World;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import pay.tessaly.simulation.world.Timeline;
-import java.util.Set;
-import pay.tessaly.simulation.split.Censor;
-import pay.tessaly.simulation.fault.FalseDeath;
-import pay.tessaly.simulation.world.Shape;
-import pay.tessaly.http.Response;
-import pay.tessaly.simulation.world.MemoryDisk;
-import java.util.TreeSet;
-import org.junit.jupiter.params.ParameterizedTest;
-import pay.tessaly.simulation.fault.Probe;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.fault.FalseDeath;
+import pay.tessaly.simulation.fault.Probe;
+import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.world.Client;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
 
 /** Every replica that had a write goes back to a copy of its folder. Only the gateway's feed can show that. */
 class RolledBackTest {
@@ -87,10 +86,13 @@ class RolledBackTest {
     @Test
     void whileTheFeedIsDownOnlyPayoutsAndDenialsWait() {
         List<MemoryDisk> own = copyAfterASale();
-        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
         restartOn(own);
 
-        assertThat(world.client().await("PUT", SALE + "1?wait=9", Probe.CHECKOUT).text("status"))
+        assertThat(world.client()
+                        .await("PUT", SALE + "1?wait=9", Probe.CHECKOUT)
+                        .text("status"))
                 .isEqualTo("completed");
         assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(503);
         assertThat(statusesOf(world, "PUT", PAYOUTS + "p", PAYOUT)).containsExactly(503);
@@ -103,7 +105,8 @@ class RolledBackTest {
     @Test
     void oneNodeAtATimeRestartsWithoutTheFeed() {
         copyAfterASale();
-        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
         for (Machine each : world.machines()) {
             each.cutPower();
             each.start();
@@ -122,7 +125,8 @@ class RolledBackTest {
 
     private void trade(Machine at) {
         Client client = world.client();
-        assertThat(client.await(() -> at, "PUT", PAYOUTS + "first?wait=9", PAYOUT).text("status"))
+        assertThat(client.await(() -> at, "PUT", PAYOUTS + "first?wait=9", PAYOUT)
+                        .text("status"))
                 .isEqualTo("paid");
         client.await(() -> at, "PUT", SALE + "?wait=9", Probe.CHECKOUT);
     }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -136,10 +137,25 @@ public final class DeadPeer implements Scenario {
         cuts.forEach(Runnable::run);
         forceStartWithout(dead);
         expectService("forced starts on an old disk");
+        acceptAnyHalt();
         save("kept");
         time.passMs(SERVING_MS);
         beforeTheReturn = statuses("lost");
         time.count("checkouts lost by a forced start", Collections.frequency(beforeTheReturn, 404));
+    }
+
+    /** The gateway's feed shows what was lost, unless the third node has it after all. */
+    private void acceptAnyHalt() {
+        time.passMs(MINUTE_MS / 2);
+        if (third.node().view().replicas().values().stream()
+                .anyMatch(each -> each.state() == ReplicaStatus.State.HALTED)) {
+            time.count("forced starts that the feed halted", 1);
+            third.kill();
+            third.acceptDataLoss(true);
+            third.start();
+            time.passMs(2 * SERVING_MS);
+            world.client().await("POST", "/v1/intake/checkouts/resume", "");
+        }
     }
 
     private void save(String name) {
