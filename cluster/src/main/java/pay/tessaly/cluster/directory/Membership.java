@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,7 +23,9 @@ import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.health.SlownessChecks;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.host.Dismissal;
 import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Network;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.ClusterSettings;
@@ -48,12 +51,16 @@ public final class Membership {
     /** Every node's sample is silent as it starts, which is no reason to connect to others. */
     private static final int TICKS_BEFORE_POLLS = 6;
 
+    /** Longer than a JVM remembers where a name led. */
+    private static final long SUPPLANTED_MS = 40_000;
+
     private final Reactor reactor;
     private final Member self;
     private final List<String> seeds;
     private final ClusterSettings clusterSettings;
     private final FeatureLevel newestLevel;
     private final Disk disk;
+    private final Network network;
     private final Executor worker;
     private final Runnable onChange;
     private final Lobby lobby;
@@ -90,6 +97,7 @@ public final class Membership {
         clusterSettings = config.clusterSettings();
         newestLevel = config.newestLevel();
         this.disk = host.disk();
+        network = host.network();
         this.worker = host.workers().get();
         this.onChange = onChange;
         lobby = new Lobby(reactor.loop(), self, newestLevel, this::send);
@@ -101,7 +109,7 @@ public final class Membership {
         reach = new SettingsReach(reactor, self, this::ping);
         folders = new FolderWitness(reactor, self.name(), disk, worker, this::send);
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
-        heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal, locator::takeSightings);
+        heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal, this::takeSightings);
         peers = new GossipPeers(List.of(self.address()), 0);
         Decoder file = Format.NODE.read(disk, FILE);
         if (file != null) {
@@ -127,6 +135,10 @@ public final class Membership {
     }
 
     private void tick() {
+        if (network.supplantedMs() > SUPPLANTED_MS) {
+            throw new Dismissal("this node's peers reach another live node at its address, " + self.address()
+                    + "; give this one its own address, --name and data folder");
+        }
         placementHistory.tick();
         askedForVersion = 0;
         if (saved == null) {
@@ -184,6 +196,14 @@ public final class Membership {
             others.stream().filter(address -> !peers.sample().contains(address)).forEach(this::ping);
         }
         renewal.onDirectoryHosts(monitor.askedMs(others, Math.max(1, others.size() - replicas / 2)));
+    }
+
+    private List<Sighting> takeSightings() {
+        Stream<Sighting> atListed = network.sharedAddresses().stream()
+                .flatMap(address -> reactor.view().newest().members().stream()
+                        .filter(member -> member.address().equals(address)))
+                .map(member -> new Sighting(member.name(), Sighting.SAME_ADDRESS));
+        return Stream.concat(locator.takeSightings().stream(), atListed).toList();
     }
 
     private boolean hearsMost(List<String> sample) {

@@ -22,8 +22,8 @@ import pay.tessaly.cluster.store.ShardLog;
 final class ContinuityWatch implements Continuity {
     private static final Logger LOG = LoggerFactory.getLogger(ContinuityWatch.class);
 
-    /** Less than a router waits for an answer. */
-    private static final long IMMINENT_MS = 3000;
+    /** With an election, less than a router waits for an answer. */
+    private static final long IMMINENT_MS = 2500;
 
     private static final long WATCHED_MS = 20_000;
     private static final long OVERDUE_MS = 60_000;
