@@ -44,6 +44,7 @@ import pay.tessaly.cluster.replica.ForcedStart;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LineageCheck;
 import pay.tessaly.cluster.replica.Replicas;
+import pay.tessaly.cluster.replica.Rollbacks;
 import pay.tessaly.cluster.replica.WarmUp;
 import pay.tessaly.cluster.route.Inbox;
 import pay.tessaly.cluster.route.Malformed;
@@ -153,6 +154,7 @@ public final class Node {
                 warmUp,
                 lineage,
                 membership.folders()::isOld,
+                new Rollbacks(view.health()),
                 archiver);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
     }

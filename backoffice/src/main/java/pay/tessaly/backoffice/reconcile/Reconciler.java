@@ -270,7 +270,7 @@ final class Reconciler implements Duty {
         int self = context.shard().id();
         Consumer<@Nullable FeedBatch> take = batch -> {
             long nowMs = reactor.loop().nowMs();
-            cursor.dueMs = nowMs + rollback.shorten(FeedSource.pauseMs(batch, cursor.fetchedSeq));
+            cursor.dueMs = nowMs + rollback.adjust(FeedSource.pauseMs(batch, cursor.fetchedSeq));
             FeedSlice slice = batch == null ? null : batch.sliceOf(self);
             if (slice != null && rollback.passes(cursor, slice)) {
                 cursor.problem = slice.problem();

@@ -15,6 +15,7 @@ import pay.tessaly.money.saga.OperationRef;
  */
 final class RollbackCheck {
     private static final long HURRIED_POLL_MS = 50;
+    private static final long STUCK_POLL_MS = 2000;
 
     private final Continuity continuity;
     private final Books books;
@@ -49,8 +50,11 @@ final class RollbackCheck {
         }
     }
 
-    /** Callers are waiting while the verdict is imminent. */
-    long shorten(long pauseMs) {
+    /** Callers are waiting while the verdict is imminent. After a bad one, the same rows would only come again. */
+    long adjust(long pauseMs) {
+        if (continuity.isBroken()) {
+            return STUCK_POLL_MS;
+        }
         return continuity.isImminent() ? Math.min(pauseMs, HURRIED_POLL_MS) : pauseMs;
     }
 

@@ -57,9 +57,10 @@ public record ClusterReport(JsonNode json) {
         return shards().allMatch(ClusterReport::isWhole);
     }
 
-    boolean hasNamesakes() {
+    boolean failsGraveCheck() {
         return nodes().flatMap(node -> node.path("failing_checks").valueStream())
-                .anyMatch(check -> check.path("check").asString().equals(HealthReport.NAME_CHECK));
+                .anyMatch(check -> List.of(HealthReport.NAME_CHECK, HealthReport.ROLLBACK_CHECK)
+                        .contains(check.path("check").asString()));
     }
 
     /** Whether it is healthy, no shard is splitting, and no replica or leader is on its way to another node. */

@@ -14,6 +14,9 @@ public record HealthReport(boolean impaired, List<Failure> failures) implements 
     /** Fails while two processes hold a node's name. */
     public static final String NAME_CHECK = "name";
 
+    /** Fails while one of a node's shards is known to have lost commits. */
+    public static final String ROLLBACK_CHECK = "rollback";
+
     public static final HealthReport HEALTHY = new HealthReport(false, List.of());
 
     /** @param detail what is wrong, for an operator */

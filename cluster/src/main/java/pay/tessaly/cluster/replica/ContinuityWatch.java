@@ -51,6 +51,7 @@ final class ContinuityWatch implements Continuity {
     private final ShardLog log;
     private final Claim claim;
     private final LossConsent consent;
+    private final Rollbacks rollbacks;
     private final Shard shard;
 
     private final Map<Integer, Boolean> assuredPeers = new HashMap<>();
@@ -66,12 +67,13 @@ final class ContinuityWatch implements Continuity {
     private boolean mayAccept;
     private boolean isTold;
 
-    ContinuityWatch(Loop loop, PeerLink link, ShardLog log, Claim claim, LossConsent consent, Shard shard) {
+    ContinuityWatch(Loop loop, PeerLink link, ShardLog log, Claim claim, Replicas.Shared shared, Shard shard) {
         this.loop = loop;
         this.link = link;
         this.log = log;
         this.claim = claim;
-        this.consent = consent;
+        consent = shared.lossConsent();
+        rollbacks = shared.rollbacks();
         this.shard = shard;
     }
 
@@ -121,6 +123,7 @@ final class ContinuityWatch implements Continuity {
 
     private void assure() {
         state = State.ASSURED;
+        rollbacks.set(shard.id(), false);
         settledDoubts.clear();
         doubts.values().forEach(doubt -> settledDoubts.add(doubt.id));
     }
@@ -153,7 +156,7 @@ final class ContinuityWatch implements Continuity {
             needOperator();
         }
         if (state != State.ASSURED) {
-            // Only a leader spreads a halt, so that a follower which missed its end can't bring it back.
+            // Only a leader spreads a finding, so that a follower which missed its end can't bring it back.
             broadcast(isBroken() && !leads ? State.DOUBTED : state);
         }
     }
@@ -166,8 +169,9 @@ final class ContinuityWatch implements Continuity {
         } else if (!isTold) {
             isTold = true;
             String what = isBroken()
-                    ? "is halted: " + evidence + ". So most of its replicas run on old copies of their data folders."
-                            + " Stop the nodes, and put the newest folders back"
+                    ? "has lost confirmed writes: " + evidence
+                            + ". So most of its replicas run on old copies of their data folders."
+                            + " Refunds, payouts and balances are refused. Stop the nodes, and put the newest folders back"
                     : "starts no payout and denies no id: most of its replicas have started together, and it can't compare"
                             + " their data folders with each gateway's settlement feed. Mend the feed";
             consent.offer(
@@ -266,6 +270,11 @@ final class ContinuityWatch implements Continuity {
     }
 
     @Override
+    public boolean isAnyBroken() {
+        return rollbacks.exist();
+    }
+
+    @Override
     public boolean isImminent() {
         return state == State.DOUBTED && (ledMs == NEVER || loop.nowMs() - ledMs < IMMINENT_MS);
     }
@@ -287,6 +296,7 @@ final class ContinuityWatch implements Continuity {
     public void refute(String found) {
         if (!isBroken()) {
             state = State.BROKEN;
+            rollbacks.set(shard.id(), true);
             evidence = found;
             isTold = false;
         }

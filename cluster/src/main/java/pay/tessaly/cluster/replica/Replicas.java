@@ -43,6 +43,7 @@ public final class Replicas {
             WarmUp warmUp,
             LineageCheck lineage,
             BooleanSupplier isFolderOld,
+            Rollbacks rollbacks,
             Archiver archiver) {}
 
     private final Reactor reactor;

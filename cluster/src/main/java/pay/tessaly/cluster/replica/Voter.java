@@ -103,7 +103,7 @@ final class Voter implements Consensus.Owner {
         forks = new ForkWatch(reactor, replica, log, shardId);
         offers = new FloorOffers(log);
         mending = new LogMending(reactor, log, claim, shardId);
-        continuity = new ContinuityWatch(reactor.loop(), peers, log, claim, shared.lossConsent(), shard);
+        continuity = new ContinuityWatch(reactor.loop(), peers, log, claim, shared, shard);
         if (accepted != null) {
             continuity.allowLoss();
         }
@@ -144,6 +144,7 @@ final class Voter implements Consensus.Owner {
     @Nullable
     HandoffState retire() {
         isRetired = true;
+        shared.rollbacks().set(shardId, false);
         pause();
         return rule.hasReachedFloor()
                 ? HandoffState.of(replicaId, epoch, claim.number(), shard().replicas(), log)
@@ -564,8 +565,6 @@ final class Voter implements Consensus.Owner {
             state = State.RETIRED;
         } else if (consensus == null) {
             state = halt.shows(rule, shard()) ? State.HALTED : State.WAITING_FOR_PEERS;
-        } else if (continuity.isBroken()) {
-            state = State.HALTED;
         } else if (!hasLeader()) {
             state = State.NO_LEADER;
         } else {

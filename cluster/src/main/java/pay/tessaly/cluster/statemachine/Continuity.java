@@ -7,8 +7,11 @@ package pay.tessaly.cluster.statemachine;
 public interface Continuity {
     boolean isAssured();
 
-    /** Whether the outside record has shown that the shard went back. It must then do and answer nothing. */
+    /** Whether the outside record has shown that the shard went back. */
     boolean isBroken();
+
+    /** Whether that is so of any shard on this node. What that one owed to this one is then lost too. */
+    boolean isAnyBroken();
 
     /** Whether the comparison has only just begun, so that callers can sit it out. */
     boolean isImminent();

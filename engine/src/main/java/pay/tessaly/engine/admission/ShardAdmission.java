@@ -16,10 +16,6 @@ import pay.tessaly.money.checkout.Order;
  * on the work. A repeat, or a command that helps to finish open work, is not asked about.
  */
 public final class ShardAdmission {
-    /** For what would be wrong if the shard had lost its last commits. */
-    public static final Answer UNCOMPARED = Answer.unavailable(
-            "most of this shard's nodes have restarted, and it has yet to compare their data with each gateway's settlement feed");
-
     /** With distant replicas or slow disks, commits may always look slow, so background work slows to a step in this time. */
     private static final long SLOW_STEP_MS = 1000;
 
@@ -110,14 +106,14 @@ public final class ShardAdmission {
     }
 
     public @Nullable Answer refunds(GatewayBudget gateway, int count) {
-        return admit(true, gateway, Work.REFUND, count, GatewayBudget.FINAL_WITHIN_MS);
+        Answer loss = LostCommits.refusalIfProved(leader);
+        return loss != null ? loss : admit(true, gateway, Work.REFUND, count, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** One that a client asks for. */
     public @Nullable Answer payout(GatewayBudget gateway) {
-        return leader.continuity().isAssured()
-                ? admit(true, gateway, Work.PAYOUT, 1, GatewayBudget.FINAL_WITHIN_MS)
-                : UNCOMPARED;
+        Answer doubt = LostCommits.refusalIfPossible(leader);
+        return doubt != null ? doubt : admit(true, gateway, Work.PAYOUT, 1, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** The cancel of a hold. */
@@ -132,9 +128,7 @@ public final class ShardAdmission {
 
     /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(List<GatewayBudget> gateways, int wanted) {
-        return whyFull(true) == null
-                        && !leader.gate().isBehind()
-                        && leader.continuity().isAssured()
+        return whyFull(true) == null && !leader.gate().isBehind() && LostCommits.refusalIfPossible(leader) == null
                 ? takeSpare(gateways, Work.RUN, wanted)
                 : 0;
     }

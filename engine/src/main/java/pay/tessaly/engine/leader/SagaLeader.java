@@ -7,6 +7,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.LostCommits;
 import pay.tessaly.engine.admission.ShardAdmission;
 import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.backup.BackupHold;
@@ -170,8 +171,9 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     void read(Query query, Consumer<Answer> reply) {
         if (query instanceof Query.Find find) {
             Answer doubt = find.until() == Query.Until.KNOWN ? calls.refusalUnlessKnown(find.key()) : null;
-            if (!leader.continuity().isAssured() && sagas.find(find.key()) == null) {
-                reply.accept(ShardAdmission.UNCOMPARED);
+            Answer loss = LostCommits.refusalIfPossible(leader);
+            if (loss != null && sagas.find(find.key()) == null) {
+                reply.accept(loss);
             } else if (doubt == null) {
                 watches.answer(find, reply);
             } else {
@@ -183,7 +185,8 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         } else if (query instanceof Query.AwaitLeg leg) {
             watches.await(leg.checkout(), leg, leg.holdMs(), reply);
         } else {
-            reply.accept(Answer.ok(answer(query)::writeReply));
+            Answer loss = LostCommits.refusalIfProved(leader);
+            reply.accept(loss != null ? loss : Answer.ok(answer(query)::writeReply));
         }
     }
 

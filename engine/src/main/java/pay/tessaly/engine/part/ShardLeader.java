@@ -141,12 +141,10 @@ public final class ShardLeader implements LeaderRole {
         followPromotion();
         Decoder body = state.history().encloses() ? command.fork() : command;
         PartTag tag = PartTag.take(body);
-        if (duties == null || state.ownership().isFilling()) {
+        if (duties == null
+                || state.ownership().isFilling()
+                || leader.continuity().isImminent()) {
             return new Decision.AnswerNow(notServing());
-        }
-        Answer doubt = refusalInDoubt();
-        if (doubt != null) {
-            return new Decision.AnswerNow(doubt);
         }
         state.history().startCommand();
         Decision decision = exists(tag) ? duties.of(tag).admit(body) : new Decision.AnswerNow(tooNew(tag.since()));
@@ -173,22 +171,14 @@ public final class ShardLeader implements LeaderRole {
         } else {
             PartTag tag = PartTag.take(query);
             // Other shards get the feeds through this one, and need them to settle their own doubts.
-            Answer doubt = tag == PartTag.RECONCILIATION ? null : refusalInDoubt();
-            if (doubt != null) {
-                reply.accept(doubt);
+            if (leader.continuity().isImminent() && tag != PartTag.RECONCILIATION) {
+                reply.accept(sendAgain);
             } else if (exists(tag)) {
                 duties.of(tag).read(query, reply);
             } else {
                 reply.accept(tooNew(tag.since()));
             }
         }
-    }
-
-    private @Nullable Answer refusalInDoubt() {
-        if (leader.continuity().isBroken()) {
-            return Answer.unavailable("the shard is halted, since its data folders lack payments that were made");
-        }
-        return leader.continuity().isImminent() ? sendAgain : null;
     }
 
     private boolean exists(PartTag tag) {
@@ -221,7 +211,7 @@ public final class ShardLeader implements LeaderRole {
         followPromotion();
         if (duties != null && state.ownership().isFilling()) {
             duties.of(PartTag.SPLITS).tick();
-        } else if (duties != null && !leader.continuity().isBroken()) {
+        } else if (duties != null) {
             duties.tick(state.level());
         }
     }

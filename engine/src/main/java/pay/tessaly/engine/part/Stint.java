@@ -52,16 +52,12 @@ public final class Stint implements Leader {
 
     @Override
     public boolean holdsLease() {
-        return mayAct() && leader.holdsLease();
+        return !over && leader.holdsLease();
     }
 
     @Override
     public boolean holdsLeaseForNewWork() {
-        return mayAct() && leader.holdsLeaseForNewWork();
-    }
-
-    private boolean mayAct() {
-        return !over && !continuity().isBroken();
+        return !over && leader.holdsLeaseForNewWork();
     }
 
     @Override

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.fault.Probe;
@@ -44,7 +43,7 @@ class RolledBackTest {
 
         for (int start = 0; start < 2; start++) {
             restartOn(start == 0 ? old : copy());
-            assertHalted();
+            assertRefusals();
         }
 
         restartOn(newest);
@@ -63,7 +62,7 @@ class RolledBackTest {
         world.wires().censorWith((_, _, packet) -> packet);
         restartOn(old.subList(0, 2));
 
-        assertHalted();
+        assertRefusals();
     }
 
     @Test
@@ -131,11 +130,12 @@ class RolledBackTest {
         client.await(() -> at, "PUT", SALE + "?wait=9", Probe.CHECKOUT);
     }
 
-    private void assertHalted() {
+    private void assertRefusals() {
         assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(503);
         assertThat(statusesOf(world, "PUT", PAYOUTS + "second", PAYOUT)).containsExactly(503);
-        assertThat(world.machines())
-                .anyMatch(each -> each.node().view().replicas().get(1).state() == ReplicaStatus.State.HALTED);
+        assertThat(statusesOf(world, "GET", "/v1/accounts/seller:probe:payable?currency=GBP", ""))
+                .containsExactly(503);
+        assertThat(world.client().get("/v1/cluster").toString()).contains("lack payments that a gateway has settled");
     }
 
     private List<MemoryDisk> copy() {

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -137,7 +137,7 @@ public final class DeadPeer implements Scenario {
         cuts.forEach(Runnable::run);
         forceStartWithout(dead);
         expectService("forced starts on an old disk");
-        acceptAnyHalt();
+        acceptAnyLoss();
         save("kept");
         time.passMs(SERVING_MS);
         beforeTheReturn = statuses("lost");
@@ -145,11 +145,10 @@ public final class DeadPeer implements Scenario {
     }
 
     /** The gateway's feed shows what was lost, unless the third node has it after all. */
-    private void acceptAnyHalt() {
+    private void acceptAnyLoss() {
         time.passMs(MINUTE_MS / 2);
-        if (third.node().view().replicas().values().stream()
-                .anyMatch(each -> each.state() == ReplicaStatus.State.HALTED)) {
-            time.count("forced starts that the feed halted", 1);
+        if (third.node().view().health().report().fails(HealthReport.ROLLBACK_CHECK)) {
+            time.count("forced starts whose loss the feed showed", 1);
             third.kill();
             third.acceptDataLoss(true);
             third.start();

@@ -1,0 +1,33 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import pay.tessaly.cluster.health.HealthReport;
+import pay.tessaly.cluster.health.NodeHealth;
+
+/** Those of a node's shards that are known to have lost commits: see {@link ContinuityWatch}. Any thread may use it. */
+public final class Rollbacks {
+    private final NodeHealth health;
+    private final Set<Integer> shards = new ConcurrentSkipListSet<>();
+
+    public Rollbacks(NodeHealth health) {
+        this.health = health;
+    }
+
+    boolean exist() {
+        return !shards.isEmpty();
+    }
+
+    synchronized void set(int shard, boolean hasGoneBack) {
+        if (!(hasGoneBack ? shards.add(shard) : shards.remove(shard))) {
+            return;
+        }
+        if (exist()) {
+            health.fail(
+                    HealthReport.ROLLBACK_CHECK,
+                    "the shards " + shards + " lack payments that a gateway has settled; see this node's log");
+        } else {
+            health.pass(HealthReport.ROLLBACK_CHECK);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package pay.tessaly.engine.admission;
+
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Leader;
+
+/** Refuses what would be wrong if a shard had lost its last commits: see {@link pay.tessaly.cluster.statemachine.Continuity}. */
+public final class LostCommits {
+    private static final Answer POSSIBLE = Answer.unavailable(
+            "most of this shard's nodes have restarted, and it has yet to compare their data with each gateway's settlement feed");
+    private static final Answer PROVED = Answer.unavailable(
+            "the nodes run on old copies of their data folders, which lack payments that were made; see `tpay cluster status`");
+
+    private LostCommits() {}
+
+    public static @Nullable Answer refusalIfPossible(Leader leader) {
+        Answer proved = refusalIfProved(leader);
+        return proved != null || leader.continuity().isAssured() ? proved : POSSIBLE;
+    }
+
+    public static @Nullable Answer refusalIfProved(Leader leader) {
+        return leader.continuity().isAnyBroken() ? PROVED : null;
+    }
+}
