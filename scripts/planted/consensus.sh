@@ -4,7 +4,7 @@
 # The restart rule, a part at a time.
 plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
 plant one-report elections replica/RestartRule 'abandoned.contains(peer))' 'true)'
-plant no-peer-term close-calls replica/RestartRule 'log.raiseTerm(each.term)' '{}'
+plant no-peer-term close-calls replica/RestartRule 'log.raiseTerm(each.term())' '{}'
 plant no-nonce close-calls-0.4 replica/RestartRule 'report.nonce() != nonce || ' ''
 plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isBefore(floor)' false
 plant vote-not-spent close-calls raft/LogAdapter '.setVotedFor(self)' ''
