@@ -104,8 +104,7 @@ A header that marks a repeat had been rejected above, as unsafe by default. The 
 | A call that lists pending operations | No existing adapter has it, so the operator's list is needed anyway |
 
 **The price:** after such a restore every client must send the header for good, each older hold of several legs needs one more call, and the operator has one more step.
-The Java client keeps a payment in the era of its first attempt, but only within its process. One that is restarted can't tell a repeat from a new order any more than the cluster can, so its program must save the era with the id.
-The load generator sends no era.
+A new process can't tell a repeat from a new order any more than the cluster can. So a Java program that doesn't save the era with the id [waits for the finish](bugs/restore-charges-a-rejected-order.md).
 
 ## Cursors
 

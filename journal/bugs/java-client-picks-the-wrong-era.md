@@ -6,8 +6,9 @@
 
 **Cause.** The client took a whole call to be new, although an earlier attempt of it had reached the lost cluster.
 
-**Fix.** A call takes up an era only if none of its attempts can have been saved.
+**What failed.** The first fix let a call take up an era only if none of its attempts could have been saved. A new payment whose first attempt got a 503 was then refused for good.
+Reading `GET /v1/era` before the first payment wouldn't have helped a process that runs through the restore, and costs every client a call.
 
-**What stays.** A process learns the era from its first refusal. In a restored cluster, a new payment whose attempt fails before then is refused with `old_era`, and needs `inEra`. No money moves wrongly. Reading `GET /v1/era` before the first payment would end that, and isn't built.
+**Fix.** The refusal says how long ago the era began, in `Tpay-New-Within-Ms`. The client notes on its steady clock when it first sent each id, and takes the era up only for a younger one. No two clocks are compared, and a slow answer errs towards refusing.
 
-**Test.** `ErasTest.aCallThatOutlastsARestoreKeepsItsEra`. `aNewPaymentIsMadeThoughItsFirstAttemptFails` is expected to fail.
+**Test.** `ErasTest.aCallThatOutlastsARestoreKeepsItsEra` and `aNewPaymentIsMadeThoughItsFirstAttemptFails`.

@@ -6,7 +6,13 @@
 
 **Cause.** The feed has no row for an authorization, and the search needs a reference, which has the client's id in it.
 
-**Fix.** **It is open.** With today's protocol the history with the hold and the one without give the same answer to every read that a node can think of. Refusing doesn't help either, since the harm is in doing nothing.
-The operator's list of pending payouts could take holds too. That needs a void with no saga behind it, which must not race with the order's repeat, and wasn't built. `recover` now says that such holds stay.
+**Fix.** The missing fact is the list of open authorizations. An adapter can now serve it, and otherwise `recover --finish` exits 1 until the operator gives the provider's. Each that has no checkout is voided (`LostHolds`).
 
-**Test.** `UntracedTest.aLostHoldThatNobodySendsAgainIsVoided` is expected to fail.
+| When to void | Verdict |
+| --- | --- |
+| At the resume, or with the pending payouts | A late repeat of the order could take the hold up while its void is on its way, and read `authorized`. That needs a record of the refusal in the shard |
+| **At the finish** | No repeat is searched for any more, so nothing races, and nothing is stored |
+
+**Cost.** The money stays reserved until the finish. Each open authorization takes one read of its shard, and each lost one a search and a void, 20 at a time.
+
+**Test.** `UntracedTest.aLostHoldThatNobodySendsAgainIsVoided`.

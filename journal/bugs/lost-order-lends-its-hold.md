@@ -22,7 +22,8 @@ The search then shows a hold of the right amount and currency, and an operation 
 Such an order now ends as one with another total does: it is declined after a take-over, and gets 409 after a backup's restore. The protocol already required that metadata be returned.
 
 A key keeps its request, so a checkout that began below `V0_5` sends no terms for as long as it lives. Going by the level at each send would have been less code, but a replay across the upgrade would have been rejected.
-A hold without terms matches any card, as before. So a callback that leaves its metadata out can still lend a hold.
+At first a hold without terms matched any card, which left two ways to lend one. Since 0.6 a callback without the terms counts only if the call is known to have made an operation with that id. Otherwise the call's own answer or a search decides.
+And a hold from before 0.5 isn't taken up by an order that names the present era, since that order says that it is new. One that is sent again still takes it, or no order of those releases could be recovered.
 
 | Option | Price |
 | --- | --- |
@@ -31,6 +32,6 @@ A hold without terms matches any card, as before. So a callback that leaves its 
 | Mark only the orders of a restored cluster | It is free until a restore, but an honest repeat would need a second hold |
 | Make the first authorization wait for the store | A third write of the store on every checkout |
 
-**Test.** The suite `lost-orders`, with a planted bug for the search and one for the callback. `UntracedTest.aLostHoldIsTakenUpOnlyByAnOrderWithItsCard` has the backup's case.
+**Test.** The suite `lost-orders`, with a planted bug for the search and one for the callback. `UntracedTest.aLostHoldIsTakenUpOnlyByAnOrderWithItsCard` has the backup's case, and the two tests after it have holds without terms.
 
 Release 0.6 took the table's last option too, so [a complete archive loses no such order](take-over-leaves-holds.md).

@@ -13,6 +13,9 @@
 **No fix seemed possible** for one that is first sent again after the resume. Take two histories from one backup: in one the order was rejected, and in the other never sent. The backup and every read of the gateway are the
 same in both, and so is the request. The second must be charged, or no order ever could be. That last step was wrong, since a new order can [say that it is new](../recovery.md#refusing-in-both-histories), as it must since 0.6: `UntracedTest.aRejectedOrderThatIsFirstSentAgainAfterTheResumeIsNotCharged`, and `ErasTest` for the Java client.
 
-**It stays open** for a client that claims the new era for a repeat. The Java client does so after a restart, unless its program saved the era. `UntracedTest.norIsARejectedOrderThatARestartedClientRepeatsCharged` is expected to fail.
+**The first client undid that.** The Java client and the commands took up the era from any refusal of an id that their process hadn't sent. A new process that repeated an old order thus claimed that it was new.
+Only the program or the operator can know. So they now send an era that the program names, or take one up once `recover --finish` has said that no client will send an old id again.
+Never taking one up was the stricter choice, but an unchanged program could then never sell again. The cost is that it sells nothing between the resume and that command. `ErasTest.aNewProcessClaimsNoEraUntilTheRestoreIsFinished` shows it.
+The simulation's client had followed every refusal too, which hid the rule from all suites. It now keeps each request in the era of its first attempt.
 
 **With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. A rejection is shown only once it is stored, so a repeat gets the same answer: `TakeOverTest.aRejectedOrderIsNotCharged`.

@@ -6,16 +6,27 @@
 
 **Cause.** The cancel was only in the lost log.
 
-**Fix.** None is possible. In a second history the order completed, and its cancel was refused with 409. The gateway has the same captures in both, and the client sends the same two requests again.
-Undoing the order would refund goods that have shipped. Completing it leaves books that agree with the gateway, and tells the client so.
+**Why the restore can't mend it.** In a second history the order completed, and its cancel was refused with 409. The gateway has the same captures in both, and the client sends the same two requests again.
+Undoing the order would refund goods that have shipped. Keeping it undecided would keep every sale since the backup so, with their refunds unbooked. We took that for a proof that no fix exists, but it says nothing about the time before the loss.
 
-Two ways of leaving a trace were weighed, and neither was built. A cancel could go unanswered until its void has left, but every read would have to hide it too, and no order could be canceled in an outage of the gateway.
-Or a cancel could be refused once a capture may have left, which for an automatic order is from its start. Neither helps an order that is undone by its timeout.
+**Fix.** A live cluster tells nobody of an undoing that the gateway's record would contradict. Such a checkout keeps its status until a void or reversal is decided, or its authorization declined (`HiddenUndoing`).
+Its cancel waits 3 s for that and then gets 504, and a capture gets 503. That covers:
 
-**Refusing in both histories** was weighed for 0.6, and not built. Hiding `compensating` until a void has left changes only the label, since the cancel's 202 already says that it is saved. And there is nothing to refuse:
-the captures were made before the loss, and the restored cluster asks the gateway for nothing. It could keep every such order undecided until its shop confirms it, but every sale since the backup has the same record, and their refunds couldn't be booked meanwhile.
-The shop can now refund the order before payouts open. A canceled hold of one leg has the same gap, and can be captured if its cancel isn't sent again.
+- a cancel, a timeout or a capture's late failure, while captures are under way;
+- the cancel of a hold with one leg, which a restore doesn't ask to have confirmed;
+- a cancel or timeout before the authorization's outcome, if an earlier leader may have sent the captures early. A leader sends none itself once it has proposed either (`EarlyCaptures.beforeGivingUp`).
 
-**Test.** `UntracedTest.aCancelWhoseVoidNeverLeftStands` is expected to fail. `butLeavesTheSameRecordAsOneThatCameTooLate` plays both histories, and finds the gateway's two records equal.
+| Also considered | Why not |
+| --- | --- |
+| Answer the cancel with 202 and `authorized` | A 202 says that it is saved, so only the label would change |
+| Hide every undoing until its void | In an outage of the gateway no order could time out, though nothing of it can have been captured |
+| Hide nothing beside a synchronous archive | Such a cluster can be restored from a backup too, and a status would go back when the archive's mode changed |
+
+**Cost.** Those cancels take one more round trip to the gateway, and get 504 for as long as it takes no void. Those timeouts show as late. The rule waits for the level of 0.6.
+
+**What is left.** Two cases aren't hidden, and each needs the void to stay unsent until the cluster is lost. A checkout that an earlier restore reinstated shows its cancel at once, because that must be answered before the resume, when no void can leave.
+A declined capture shows at once too, and a restore takes it for a late failure if the feed also has a row for it.
+
+**Test.** `UntracedTest.aCancelWhoseVoidNeverLeftIsNotConfirmed`, and the four that follow it.
 
 **With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. `compensating` is shown only once the cancel is stored, and the restored cluster finishes the undoing: `TakeOverTest.aCancelWhoseVoidNeverLeftStands`.

@@ -3,6 +3,7 @@ package pay.tessaly.api;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.HiddenUndoing;
 import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Step;
@@ -14,7 +15,7 @@ public final class LegView {
     static void progress(Checkout checkout, int leg, JsonBuffer json) {
         json.writeConstantProperty("status", status(checkout, leg));
         PerLeg legs = checkout.perLeg();
-        if (legs == null) {
+        if (legs == null || checkout.hidesUndoing()) {
             return;
         }
         Split terms = legs.terms(leg);
@@ -41,7 +42,7 @@ public final class LegView {
                     case CAPTURING, POSTING -> "capturing";
                     case CAPTURED -> "captured";
                     case DECLINED -> "declined";
-                    case CANCELED, EXPIRED -> "canceled";
+                    case CANCELED, EXPIRED -> checkout.hidesUndoing() ? "pending" : "canceled";
                     case UNDONE -> statusWhileUndone(checkout, leg);
                 };
     }
@@ -56,7 +57,7 @@ public final class LegView {
         if (!checkout.order().needsCard(leg)) {
             return checkout.isSold(leg)
                     ? "captured"
-                    : checkout.reason() == Checkout.Reason.NONE ? "pending" : "canceled";
+                    : HiddenUndoing.shownReason(checkout) == Checkout.Reason.NONE ? "pending" : "canceled";
         }
         Step capture = checkout.steps().capture(leg);
         if (capture.hasSucceeded()) {
@@ -67,6 +68,8 @@ public final class LegView {
         if (capture.isDeclined()) {
             return "declined";
         }
-        return capture.isWaived() || (capture.isUnused() && checkout.rulesOutCaptures()) ? "canceled" : "pending";
+        return capture.isWaived() || (capture.isUnused() && checkout.rulesOutCaptures() && !checkout.hidesUndoing())
+                ? "canceled"
+                : "pending";
     }
 }

@@ -7,6 +7,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.HiddenUndoing;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Adjustment;
@@ -61,7 +62,7 @@ public final class Views {
 
     public static void checkoutWithoutToken(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
         Order order = checkout.order();
-        String status = switch (checkout.phase()) {
+        String status = switch (HiddenUndoing.shownPhase(checkout)) {
             case AUTHORIZING -> checkout.awaitsShopper() ? "requires_action" : "pending";
             case HELD, CAPTURING, POSTING, RELEASING -> "authorized";
             case COMPLETED -> "completed";
@@ -72,7 +73,7 @@ public final class Views {
                 checkout.keyText(),
                 checkout,
                 status,
-                checkout.reason() == Checkout.Reason.NONE ? "" : Json.name(checkout.reason()),
+                HiddenUndoing.shownReason(checkout) == Checkout.Reason.NONE ? "" : Json.name(checkout.reason()),
                 json);
         json.writeStringProperty("shopper", order.shopperText()).writeStringProperty("currency", order.currencyText());
         json.writeNumberProperty("timeout_s", order.timeoutS());

@@ -214,7 +214,7 @@ public final class Connection implements AutoCloseable {
                     }
                     return reply;
                 }
-                if (era.follow(reply, mayBeSaved)) {
+                if (era.follow(reply)) {
                     continue;
                 }
                 why = reply.detail();

@@ -47,7 +47,7 @@ public final class Tessaly implements AutoCloseable {
 
     /**
      * A client for payments that were first sent in this {@link #era}. If a restore has lost one that failed, its repeat then gets {@code old_era},
-     * and isn't made. A client does this by itself for its own last 100,000 ids. Save the era with each id that another process may repeat.
+     * and isn't made. Save the era with each id. Without it, new payments too get {@code old_era} until the restore is finished.
      */
     public Tessaly inEra(String era) {
         return new Tessaly(connection.inEra(era));

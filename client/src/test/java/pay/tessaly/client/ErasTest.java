@@ -5,21 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class ErasTest {
     private volatile String era = "";
+    private volatile long resumedNanos;
+    private volatile boolean finished = true;
 
     @Test
     void aNewPaymentFollowsARestoreAndARepeatDoesNot() throws Exception {
         try (var nodes = new ScriptedNodes(1, this::answer);
                 var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
             put(client, "old");
-            era = "second";
-
+            resume(Duration.ZERO);
+            assertThatThrownBy(() -> put(client, "old")).hasMessageContaining("old_era");
             assertThat(put(client, "new").status()).isEqualTo(200);
             assertThat(put(client, "new").status()).isEqualTo(200);
             assertThatThrownBy(() -> put(client, "old")).hasMessageContaining("old_era");
@@ -30,8 +32,13 @@ class ErasTest {
 
     @Test
     void aCallThatOutlastsARestoreKeepsItsEra() throws Exception {
-        era = "second";
-        try (var nodes = new ScriptedNodes(1, ScriptedNodes.problem(504, "outcome_unknown"), this::answer);
+        try (var nodes = new ScriptedNodes(
+                        1,
+                        exchange -> {
+                            resume(Duration.ZERO);
+                            ScriptedNodes.problem(504, "outcome_unknown").play(exchange);
+                        },
+                        this::answer);
                 var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
             assertThatThrownBy(() -> put(client, "old")).hasMessageContaining("old_era");
             assertThat(put(client, "new").status()).isEqualTo(200);
@@ -39,13 +46,36 @@ class ErasTest {
     }
 
     @Test
-    @ExpectedToFail(value = "java-client-picks-the-wrong-era", withExceptions = TessalyException.class)
     void aNewPaymentIsMadeThoughItsFirstAttemptFails() throws Exception {
-        era = "second";
+        resume(Duration.ofMinutes(1));
         try (var nodes = new ScriptedNodes(1, ScriptedNodes.problem(503, "unavailable"), this::answer);
                 var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
             assertThat(put(client, "new").status()).isEqualTo(200);
         }
+    }
+
+    @Test
+    void aNewProcessClaimsNoEraUntilTheRestoreIsFinished() throws Exception {
+        resume(Duration.ofMinutes(1));
+        finished = false;
+        try (var nodes = new ScriptedNodes(1, this::answer);
+                var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
+            assertThatThrownBy(() -> put(client, "anothers")).hasMessageContaining("old_era");
+            assertThat(put(client.inEra("second"), "new").status()).isEqualTo(200);
+        }
+    }
+
+    /** An age of 0 would say that the restore isn't finished. */
+    private void resume(Duration ago) {
+        resumedNanos = System.nanoTime() - ago.toNanos();
+        era = "second";
+        while (ageMs() == 0) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private long ageMs() {
+        return Duration.ofNanos(System.nanoTime() - resumedNanos).toMillis();
     }
 
     private static Reply put(Connection client, String id) throws Exception {
@@ -55,6 +85,7 @@ class ErasTest {
     private void answer(HttpExchange exchange) throws IOException {
         boolean isNew = era.isEmpty() || era.equals(exchange.getRequestHeaders().getFirst(Eras.HEADER));
         exchange.getResponseHeaders().add(Eras.HEADER, era);
+        exchange.getResponseHeaders().add(Eras.NEW_WITHIN, Long.toString(finished ? ageMs() : 0));
         (isNew ? ScriptedNodes.reply(200, "{}") : ScriptedNodes.problem(409, "old_era")).play(exchange);
     }
 }

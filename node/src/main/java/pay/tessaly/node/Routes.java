@@ -6,6 +6,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.api.access.KeyRoutes;
 import pay.tessaly.api.backup.BackupRoutes;
+import pay.tessaly.api.backup.LostHolds;
 import pay.tessaly.api.backup.PayoutOpening;
 import pay.tessaly.api.backup.RestoreRoutes;
 import pay.tessaly.api.console.ConsoleRoutes;
@@ -70,6 +71,7 @@ final class Routes {
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);
         routes.addAll(RestoreRoutes.all(node.archive()));
+        routes.addAll(new LostHolds(gateways.links(), gateways::on).routes());
         routes.addAll(new PayoutOpening(gateways.links(), gateways::on).routes());
         routes.addAll(EraRoutes.ALL);
         routes.addAll(BalanceRoutes.ALL);

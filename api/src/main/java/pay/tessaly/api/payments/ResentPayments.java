@@ -89,6 +89,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
                         exchange,
                         authorization,
                         hold -> hold.isHoldFor(order)
+                                && !(hold.reason().isEmpty() && isOfThisEra(exchange))
                                 && order.rankOf(roster.placeOf(hold.gateway(), submit.id()), roster.founded()) >= 0,
                         ifUntraced,
                         _ -> asResent.run()));
@@ -228,8 +229,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         return new Query.Find(key, Query.Until.NOW, 0);
     }
 
-    private static void ifUnknown(
-            Exchange exchange, Shard shard, Encodable find, Runnable ifKnown, Runnable ifUnknown) {
+    public static void ifUnknown(Exchange exchange, Shard shard, Encodable find, Runnable ifKnown, Runnable ifUnknown) {
 
         exchange.reactor()
                 .router()
@@ -295,9 +295,14 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
                 };
     }
 
+    /** A hold from before release 0.5 names no card, and can't be that of an order which says that it is new. */
+    private static boolean isOfThisEra(Exchange exchange) {
+        return !Era.of(exchange.placement()).isEmpty() && EraRoutes.saysItIsNew(exchange);
+    }
+
     private static void requireEra(Exchange exchange) {
         if (!EraRoutes.saysItIsNew(exchange)) {
-            throw Problem.oldEra(Era.of(exchange.placement()));
+            throw EraRoutes.oldEra(exchange);
         }
     }
 

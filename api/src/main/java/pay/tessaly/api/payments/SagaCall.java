@@ -34,6 +34,9 @@ final class SagaCall<S extends Saga> {
     static final long NO_WAIT = Long.MIN_VALUE;
 
     private static final long RETRY_MS = 100;
+    /** Less than a client waits for an answer. */
+    private static final long TRACE_WAIT_MS = 3000;
+
     private static final Pattern SECONDS = Pattern.compile("[0-9]+(\\.[0-9]*)?|\\.[0-9]+");
 
     private final Exchange exchange;
@@ -116,9 +119,35 @@ final class SagaCall<S extends Saga> {
     }
 
     void write(Command command) {
+        boolean cancels = command instanceof CheckoutCommand.CancelLeg
+                || (command instanceof CheckoutCommand.Signal signal
+                        && signal.action() == CheckoutCommand.Action.CANCEL);
         exchange.requireLevel(command.since());
-        exchange.write(shard, Requesters.sign(exchange, command), this::onSaga);
+        exchange.write(shard, Requesters.sign(exchange, command), cancels ? this::onCancel : this::onSaga);
         trace();
+    }
+
+    /** A cancel is confirmed only once no restore can overlook it. */
+    private void onCancel(Decoder answer) {
+        if (Query.Until.TRACED.test(reader.apply(key, answer.fork()))) {
+            onSaga(answer);
+        } else {
+            exchange.reactor()
+                    .router()
+                    .await(
+                            shard.id(),
+                            leftMs -> new Query.Find(key, Query.Until.TRACED, leftMs),
+                            TRACE_WAIT_MS,
+                            later -> exchange.run(() -> confirmCancel(later)));
+        }
+    }
+
+    private void confirmCancel(Answer answer) {
+        Decoder saga = answer instanceof Answer.Ok ? Exchange.open(answer) : null;
+        if (saga == null || !Query.Until.TRACED.test(reader.apply(key, saga.fork()))) {
+            throw new Problem(504, "outcome_unknown", "the gateway has yet to confirm the void; send the cancel again");
+        }
+        onSaga(saga);
     }
 
     void write(CheckoutCommand.Submit submit, ResentPayments resent) {

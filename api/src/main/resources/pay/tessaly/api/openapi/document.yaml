@@ -19,6 +19,7 @@ info:
     It may be percent-encoded after `UTF-8''`, as in RFC 8187.
     It is saved beside the key's name, and isn't checked.
     After a restore that lost history, a new checkout, refund or payout gets 409 `old_era` unless its `Tpay-Era` header is that of `GET /v1/era`.
+    That refusal names the era in the same header. A client may take it up for a request that it first sent within the refusal's `Tpay-New-Within-Ms`, which is 0 until the restore is finished.
 servers:
   - url: http://127.0.0.1:7101
     description: The first node of `tpay up`

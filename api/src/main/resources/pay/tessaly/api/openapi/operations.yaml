@@ -218,6 +218,19 @@ calls:
     description: It gets 409 `gateways_unnamed`, `pending_unlisted`, `old_key_missing` or `old_key_works` until each of those is seen to.
     body: OldNodes
     answers: {200: Promoted}
+  GET /v1/restore/holds:
+    operationId: listOpenHolds
+    summary: List this cluster's open authorizations at one gateway, once a restore is finished
+    description: An adapter that has no such list gives 409 `holds_unlisted`.
+    parameters:
+      - {name: gateway, in: query, required: true, schema: {type: string}}
+      - {name: after, in: query, schema: {type: string}}
+    answers: {200: OpenHolds}
+  POST /v1/restore/holds:
+    operationId: voidLostHolds
+    summary: Void those of these authorizations whose checkouts a finished restore has lost
+    body: HoldReferences
+    answers: {200: HoldsVoided}
   DELETE /v1/restore:
     operationId: finishRestore
     summary: Stop searching the gateway before each new payment
@@ -541,6 +554,23 @@ schemas:
     required: [booked]
     properties:
       booked: {$ref: Count}
+  OpenHolds:
+    type: object
+    required: [references, more]
+    properties:
+      references: {type: array, items: {type: string}}
+      more: {type: boolean}
+      next: {type: string}
+  HoldReferences:
+    type: object
+    required: [references]
+    properties:
+      references: {type: array, minItems: 1, maxItems: 100, items: {type: string}}
+  HoldsVoided:
+    type: object
+    required: [voided]
+    properties:
+      voided: {$ref: Count}
   OldNodes:
     type: object
     description: Exactly one of the two.

@@ -38,7 +38,7 @@ calls:
   POST /v1/checkouts/{id}/cancel:
     operationId: cancelCheckout
     summary: Undo a checkout
-    description: It can be repeated. Once completion is decided it gets 409; refund the checkout instead.
+    description: It can be repeated. Once completion is decided it gets 409; refund the checkout instead. It may get 504 until the gateway has confirmed the void.
     query: [wait, until]
     answers: {200: Checkout, 202: Checkout}
   PUT /v1/checkouts/{checkout}/refunds/{id}:

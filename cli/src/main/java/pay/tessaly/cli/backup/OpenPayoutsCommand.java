@@ -55,8 +55,9 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
             throw CommandFailure.misuse(
                     "either set " + OLD_KEYS + " to the revoked gateway keys, or give --old-nodes-destroyed");
         }
-        List<String> references = readPending();
-        if (remote().find(RESTORE).path("payouts_wait").asBoolean(false)) {
+        List<String> references = readReferences(pending);
+        boolean finishWaited = remote().find(RESTORE).path("payouts_wait").asBoolean(false);
+        if (finishWaited) {
             remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
             awaitRereading();
             // An empty list is sent too.
@@ -77,6 +78,9 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
                 isPaused
                         ? "The restore no longer keeps payouts back, but they are still paused. See `tpay resume payouts`."
                         : "Payouts are open.");
+        if (finishWaited && answer.path("stage").asString().equals("live")) {
+            System.err.println(RecoverCommand.describeVoided(new HoldVoiding(remote()).ofAllOpen()));
+        }
         return 0;
     }
 
@@ -90,14 +94,14 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
         }
     }
 
-    private List<String> readPending() {
+    static List<String> readReferences(Path file) {
         try {
-            return Files.readAllLines(pending).stream()
+            return Files.readAllLines(file).stream()
                     .map(String::strip)
                     .filter(line -> !line.isEmpty())
                     .toList();
         } catch (IOException unreadable) {
-            throw new CommandFailure(pending + " must be a readable file of UTF-8 text", unreadable);
+            throw new CommandFailure(file + " must be a readable file of UTF-8 text", unreadable);
         }
     }
 }

@@ -2,6 +2,7 @@ package pay.tessaly.cli.backup;
 
 import static pay.tessaly.cli.remote.Remote.fields;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
@@ -57,8 +59,15 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     @Option(
             names = "--finish",
             description =
-                    "Resume, and stop searching the gateway before each new payment. Only once no client will send an old id again.")
+                    "Resume, stop searching the gateway before each new payment, and void the authorizations of lost orders. Only once no client will send an old id again.")
     private boolean finish;
+
+    @Option(
+            names = "--holds",
+            paramLabel = "FILE",
+            description =
+                    "For --finish, if an adapter can't list them: the reference of each open authorization at any provider, one a line.")
+    private @Nullable Path holds;
 
     /** The cluster counts a booking only until its break closes, which may be before the next call. */
     private int mostTakenUp;
@@ -68,8 +77,15 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (sendUnsent && !resume && !finish) {
             throw CommandFailure.misuse("--send-unsent needs --resume");
         }
+        if (holds != null && !finish) {
+            throw CommandFailure.misuse("--holds needs --finish");
+        }
+        List<String> listed = holds == null ? null : OpenPayoutsCommand.readReferences(holds);
         if (finish && failing.isEmpty() && isFinished()) {
-            output.say(JsonNodeFactory.instance.objectNode().put("stage", "live"), "The restore is finished already.");
+            int voided = voidLostHolds(listed);
+            output.say(
+                    JsonNodeFactory.instance.objectNode().put("stage", "live").put("voided", voided),
+                    "The restore is finished already. " + describeVoided(voided));
             return 0;
         }
         if (remote().get(RESTORE).path("stage").asString().equals("standby")) {
@@ -95,7 +111,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             report.put("booked", Math.max(mostTakenUp, report.path("booked").asInt()));
         }
         if (finish && !remote().call("DELETE", RESTORE).path("searching").asBoolean(false)) {
-            report.put("stage", "live");
+            report.put("stage", "live").put("voided", voidLostHolds(listed));
         }
         addOpenRuns(report.putArray("open_runs"));
         ArrayNode paused = report.putArray("paused");
@@ -107,6 +123,14 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         });
         output.say(report, describe(report));
         return 0;
+    }
+
+    private int voidLostHolds(@Nullable List<String> listed) throws InterruptedException {
+        return listed == null ? new HoldVoiding(remote()).ofAllOpen() : new HoldVoiding(remote()).of(listed);
+    }
+
+    static String describeVoided(int count) {
+        return count + " authorizations of lost orders are voided.";
     }
 
     private boolean isFinished() throws InterruptedException {
@@ -239,7 +263,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             lines.add("""
                     What came after %s and left no trace at the gateway is lost unless it is sent again: cancels, releases,
                     payments with no card part, adjustments, remittances, allocations, payout holds and changes of settings.
-                    An authorization from then that was never captured stays on its card until it expires, unless its checkout is sent again.""".formatted(report.path("backup_taken_at").asString("the backup")));
+                    An authorization from then that was never captured is voided at the finish, unless its checkout is sent again.""".formatted(report.path("backup_taken_at").asString("the backup")));
         }
         lines.add(paused ? """
                 New payments are still paused, since the gateway lists neither pending payouts nor requests that failed.
@@ -247,6 +271,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (report.has("era")) {
             lines.add("""
                     Each new checkout, refund and payout now needs the header `Tpay-Era: %s`. Never add it to the repeat of an older request.
+                    Until the finish, give it to the commands in TPAY_ERA, and to the Java client by `inEra`.
                     Confirm each older manual checkout before its capture, once its cancels have been sent again: `tpay checkout confirm ID`.""".formatted(report.path("era").asString()));
         }
         if (!paused && report.path("payouts_wait").asBoolean(false)) {
@@ -255,8 +280,9 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (finish) {
             lines.add(
                     report.path("stage").asString().equals("live")
-                            ? "The gateway is no longer searched first."
-                            : "The gateway is searched first until then, and no longer.");
+                            ? "The gateway is no longer searched first. "
+                                    + describeVoided(report.path("voided").asInt())
+                            : "The gateway is searched first until then, and no longer. The authorizations of lost orders wait for that too.");
         }
         return String.join("\n", lines);
     }

@@ -38,8 +38,9 @@ public final class NodeAccess {
     public Remote connect() {
         try {
             Destination destination = destination();
-            return new Remote(new Connection(destination.urls(), destination.key(), RETRIES)
-                    .actingFor(variable("TPAY_ACTOR").orElse("")));
+            Connection connection = new Connection(destination.urls(), destination.key(), RETRIES)
+                    .actingFor(variable("TPAY_ACTOR").orElse(""));
+            return new Remote(variable("TPAY_ERA").map(connection::inEra).orElse(connection));
         } catch (IllegalArgumentException e) {
             throw CommandFailure.misuse(String.valueOf(e.getMessage()));
         }

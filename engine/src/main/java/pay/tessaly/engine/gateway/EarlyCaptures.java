@@ -1,8 +1,13 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -31,6 +36,8 @@ public final class EarlyCaptures {
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
+    /** Checkouts whose cancel or timeout is proposed, and has yet to be applied. */
+    private final Set<String> givingUp = new HashSet<>();
 
     private EarlyCaptures(Orchestrator orchestrator, CallDispatcher dispatcher) {
         this.orchestrator = orchestrator;
@@ -47,6 +54,7 @@ public final class EarlyCaptures {
     private void send(InFlightCall authorization, String hold) {
         if (!(orchestrator.find(authorization.ref().owner()) instanceof Checkout checkout)
                 || checkout.phase() != Checkout.Phase.AUTHORIZING
+                || givingUp.contains(checkout.key())
                 || !checkout.mayCaptureEarly(orchestrator.level())) {
             return;
         }
@@ -61,10 +69,34 @@ public final class EarlyCaptures {
         authorization.earlyCaptures = captures;
     }
 
+    /** A checkout that is given up before its authorization's outcome must know whether the gateway may have its captures. */
+    public void beforeGivingUp(String id) {
+        if (orchestrator.level().atLeast(FeatureLevel.V0_6)
+                && orchestrator.isInMemory(id)
+                && orchestrator.find(id) instanceof Checkout checkout
+                && checkout.phase() == Checkout.Phase.AUTHORIZING
+                && checkout.mayCaptureEarly(orchestrator.level())) {
+            givingUp.add(id);
+            InFlightCall authorization = authorizationOf(checkout);
+            if (authorization == null || authorization.mayHaveCapturesOfEarlierLeader()) {
+                dispatcher.leader().propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.DOUBT_CAPTURES));
+            }
+        }
+    }
+
+    public void changed(Checkout checkout) {
+        if (!givingUp.isEmpty() && checkout.phase() != Checkout.Phase.AUTHORIZING) {
+            givingUp.remove(checkout.key());
+        }
+    }
+
+    private @Nullable InFlightCall authorizationOf(Checkout checkout) {
+        return dispatcher.find(new OperationRef(OperationRef.Kind.AUTHORIZATION, checkout.key(), "", 1));
+    }
+
     /** Called while the authorization's outcome is applied, before its call is closed. */
     public Keys opened(Checkout checkout) {
-        InFlightCall authorization =
-                dispatcher.find(new OperationRef(OperationRef.Kind.AUTHORIZATION, checkout.key(), "", 1));
+        InFlightCall authorization = authorizationOf(checkout);
         if (authorization == null || authorization.mayHaveCapturesOfEarlierLeader()) {
             return Keys.MAY_BE_USED;
         }

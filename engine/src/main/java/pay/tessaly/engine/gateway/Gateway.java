@@ -13,8 +13,12 @@ import pay.tessaly.money.saga.OperationRef;
 public interface Gateway {
     GatewayProfile profile();
 
-    /** Whether a callback's operation, which has this {@link GatewayOperation#fingerprint}, can be this call's. */
-    boolean makes(GatewayCall call, long fingerprint);
+    /**
+     * Whether a callback's operation, which has this {@link GatewayOperation#fingerprint}, can be this call's.
+     *
+     * @param hasItsId whether the call is known to have made an operation with that id. Any other hold must name the call's card
+     */
+    boolean makes(GatewayCall call, long fingerprint, boolean hasItsId);
 
     /** Asks for the operation, under a key that depends only on the call's ref. */
     void send(GatewayCall call, Consumer<GatewayResult> then);

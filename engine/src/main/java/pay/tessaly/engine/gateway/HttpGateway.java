@@ -93,9 +93,11 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public boolean makes(GatewayCall call, long fingerprint) {
+    public boolean makes(GatewayCall call, long fingerprint, boolean hasItsId) {
+        String terms = call.ref().kind() == OperationRef.Kind.AUTHORIZATION ? call.reason() : "";
         long withoutTerms = fingerprint(call);
-        return fingerprint == withoutTerms || fingerprint == Fingerprint.withHoldTerms(withoutTerms, call.reason());
+        return (hasItsId && fingerprint == withoutTerms)
+                || fingerprint == Fingerprint.withHoldTerms(withoutTerms, terms);
     }
 
     private long fingerprint(GatewayCall call) {

@@ -538,7 +538,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** Whether a callback's operation is this call's. */
     boolean isOwn(String operation, long fingerprint) {
         return (pending == null || pending.equals(operation))
-                && scheduler.gateway().makes(call(), fingerprint);
+                && scheduler.gateway().makes(call(), fingerprint, pending != null);
     }
 
     /** Its siblings' successes wait for its callback, but not beyond the first poll. */

@@ -299,7 +299,7 @@ public final class WaitingShoppers {
         if (wait == null || mustWait.test(outcome.ref().owner())) {
             return;
         }
-        if (gateway().makes(wait.call, fingerprint)) {
+        if (gateway().makes(wait.call, fingerprint, wait.challenge.operation().equals(outcome.operation()))) {
             dispatcher.leader().propose(Command.settle(outcome.about(wait.call.ref())));
         } else {
             scheduler.mismatchedCallback(outcome.ref());

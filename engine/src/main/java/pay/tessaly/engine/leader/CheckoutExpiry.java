@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.BackgroundPace;
+import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.ShoppersByGateway;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
@@ -51,6 +52,7 @@ final class CheckoutExpiry {
     private final ShoppersByGateway shoppers;
     private final Predicate<String> mustWait;
     private final UnaryOperator<List<String>> takeSpareCalls;
+    private final EarlyCaptures earlyCaptures;
     private final BackgroundPace pace;
     private final Set<String> expired = new LinkedHashSet<>();
     private final Set<String> voiding = new HashSet<>();
@@ -72,7 +74,9 @@ final class CheckoutExpiry {
             Orchestrator orchestrator,
             ShoppersByGateway shoppers,
             Predicate<String> mustWait,
-            UnaryOperator<List<String>> takeSpareCalls) {
+            UnaryOperator<List<String>> takeSpareCalls,
+            EarlyCaptures earlyCaptures) {
+        this.earlyCaptures = earlyCaptures;
         this.loop = loop;
         this.leader = leader;
         this.orchestrator = orchestrator;
@@ -181,6 +185,7 @@ final class CheckoutExpiry {
     }
 
     private void expire(String id) {
+        earlyCaptures.beforeGivingUp(id);
         leader.propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.EXPIRE));
     }
 

@@ -79,7 +79,13 @@ public final class CheckoutLeader extends SagaLeader {
         relay = new OutboxRelay(context, leader, orchestrator, this);
         shoppers = new ShoppersByGateway(orchestrator, dispatcher, calls::isLookingUp);
         expiry = new CheckoutExpiry(
-                context.reactor().loop(), leader, orchestrator, shoppers, calls::isLookingUp, this::takeSpareVoids);
+                context.reactor().loop(),
+                leader,
+                orchestrator,
+                shoppers,
+                calls::isLookingUp,
+                this::takeSpareVoids,
+                earlyCaptures);
         steps = new StepSampler(context.meters().steps(), context.reactor().loop()::nowMs);
         stopMeasuring = context.meters().watch(this::measure);
     }
@@ -225,6 +231,9 @@ public final class CheckoutLeader extends SagaLeader {
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
     private @Nullable Answer admitSignal(String id, CheckoutCommand.Action action) {
+        if (action == CheckoutCommand.Action.CANCEL) {
+            earlyCaptures.beforeGivingUp(id);
+        }
         if (!(orchestrator.find(id) instanceof Checkout checkout
                 && checkout.awaitsCaptureRequest()
                 && checkout.perLeg() == null)) {
@@ -296,6 +305,7 @@ public final class CheckoutLeader extends SagaLeader {
         }
         if (saga instanceof Checkout checkout) {
             expiry.changed(checkout);
+            earlyCaptures.changed(checkout);
             steps.changed(checkout);
             if (checkout.isFinal()) {
                 inspector.finished(checkout);

@@ -7,6 +7,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.HiddenUndoing;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.statement.LedgerQuery;
@@ -22,7 +23,9 @@ public sealed interface Query extends Encodable {
         /** Authorized, or waiting for its shopper. Release 0.2 lacks it. */
         ACTION,
         /** Like {@link #NOW}, but a checkout that a restore has left in doubt is refused. Since V0_4. */
-        KNOWN;
+        KNOWN,
+        /** A checkout no longer {@linkplain Checkout#hidesUndoing hides its undoing}. Since V0_6. */
+        TRACED;
 
         static final List<Until> ALL = List.of(values());
 
@@ -31,8 +34,10 @@ public sealed interface Query extends Encodable {
             return switch (this) {
                 case NOW, KNOWN -> true;
                 case AUTHORIZED ->
-                    !(saga instanceof Checkout checkout) || checkout.phase() != Checkout.Phase.AUTHORIZING;
+                    !(saga instanceof Checkout checkout)
+                            || HiddenUndoing.shownPhase(checkout) != Checkout.Phase.AUTHORIZING;
                 case ACTION -> AUTHORIZED.test(saga) || (saga instanceof Checkout checkout && checkout.awaitsShopper());
+                case TRACED -> !(saga instanceof Checkout checkout && checkout.hidesUndoing());
                 case FINAL -> saga.isFinal();
             };
         }
@@ -46,7 +51,7 @@ public sealed interface Query extends Encodable {
         public boolean test(Saga saga) {
             return !(saga instanceof Checkout found)
                     || found.order().legOf(seller) < 0
-                    || found.hasEnded(found.order().legOf(seller));
+                    || (found.hasEnded(found.order().legOf(seller)) && !found.hidesUndoing());
         }
     }
 

@@ -10,7 +10,8 @@ import pay.tessaly.cluster.placement.Placement;
 public final class Era {
     private static final String SETTING = "era";
 
-    public static final Map<String, String> NONE = Map.of(SETTING, "");
+    private static final String BEGAN_AT = "era-began";
+    public static final Map<String, String> NONE = Map.of(SETTING, "", BEGAN_AT, "");
 
     private Era() {}
 
@@ -19,7 +20,14 @@ public final class Era {
         return placement.settings().getOrDefault(SETTING, "");
     }
 
-    public static Map<String, String> begunIn(Placement placement) {
-        return Map.of(SETTING, Long.toString(placement.clusterId(), Character.MAX_RADIX));
+    /** How long it has lasted. It is 0 if that isn't known. */
+    public static long ageMs(Placement placement, long wallMs) {
+        String beganAt = placement.settings().get(BEGAN_AT);
+        return beganAt == null ? 0 : Math.max(0, wallMs - Long.parseLong(beganAt));
+    }
+
+    public static Map<String, String> begunIn(Placement placement, long wallMs) {
+        return Map.of(
+                SETTING, Long.toString(placement.clusterId(), Character.MAX_RADIX), BEGAN_AT, Long.toString(wallMs));
     }
 }

@@ -46,6 +46,12 @@ public final class PayoutGate {
         return isClosed(placement) ? Map.of(FINISH_ASKED, "yes") : Map.of(RecoveryStage.SETTING, "");
     }
 
+    /** Whether an operator has said that no client will send an old id again. */
+    public static boolean isFinishAsked(Placement placement) {
+        return RecoveryStage.of(placement) == RecoveryStage.LIVE
+                || placement.settings().containsKey(FINISH_ASKED);
+    }
+
     public static Map<String, String> opening(Placement placement) {
         Map<String, String> changes = new TreeMap<>(NONE);
         placement.settingsUnder(LostFailures.PROGRESS).keySet().forEach(name -> changes.put(name, ""));

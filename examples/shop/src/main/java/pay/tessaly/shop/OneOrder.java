@@ -42,7 +42,7 @@ public record OneOrder(Shop shop, Connection connection, String order) {
                 new Connection(Arrays.stream(urls.split(",")).map(URI::create).toList(), key, Retries.DEFAULT);
         try (Tessaly pay = new Tessaly(connection)) {
             String order = arguments.length > 0 ? arguments[0] : "order-" + System.currentTimeMillis();
-            OneOrder day = new OneOrder(new Shop(pay), connection, order);
+            OneOrder day = new OneOrder(new Shop(arguments.length > 0 ? pay : pay.inEra(pay.era())), connection, order);
             day.checkOut();
             day.ship();
             day.deliverAndRefund();

@@ -92,6 +92,8 @@ public final class Checkout implements Saga {
     /** It was given up while its captures could have left early. Never set below V0_3, where none does. */
     boolean capturesInDoubt;
 
+    /** See {@link HiddenUndoing}. */
+    boolean mayLookWanted;
     /** A decline was saved that a capture's success may yet follow. Without one, a capture needs no look-up. */
     boolean heardDecline;
 
@@ -157,7 +159,7 @@ public final class Checkout implements Saga {
             return Verdict.ALREADY_COMPLETED;
         }
         if (phase.isUndecided()) {
-            giveUp(why, context);
+            HiddenUndoing.giveUp(this, why, context);
             advance(context);
             context.effects().accepted(act("checkout.canceled"));
         }
@@ -193,7 +195,7 @@ public final class Checkout implements Saga {
             if (phase == Phase.HELD && steps.perLeg != null) {
                 steps.perLeg.expire(context);
             } else {
-                giveUp(Reason.TIMED_OUT, context);
+                HiddenUndoing.giveUp(this, Reason.TIMED_OUT, context);
             }
             advance(context);
         }
@@ -248,6 +250,7 @@ public final class Checkout implements Saga {
     /** Acts on the outcome that a step has just taken. */
     private void follow(Kind kind, int leg, Context context) {
         Step step = requireNonNull(steps.find(kind, leg));
+        HiddenUndoing.settled(this, kind, step);
         if (kind == Kind.CAPTURE && step.isOpen()) {
             steps.skipLostKeys(leg, context.nowMs());
         }
@@ -354,7 +357,7 @@ public final class Checkout implements Saga {
     void clawedBack(boolean captureFailed, Context context) {
         if (phase.isUndecided() || phase == Phase.UNDOING) {
             if (captureFailed && steps.perLeg == null) {
-                giveUp(Reason.CAPTURE_DECLINED, context);
+                HiddenUndoing.giveUp(this, Reason.CAPTURE_DECLINED, context);
             }
             advance(context);
         }
@@ -377,6 +380,10 @@ public final class Checkout implements Saga {
     /** Whether the leg's reversal is of its whole capture, which the gateway refunds only once. */
     public boolean reversesWhole(String seller) {
         return !steps.reversal(order.legOf(seller)).isReduced();
+    }
+
+    public boolean hidesUndoing() {
+        return mayLookWanted && phase == Phase.UNDOING;
     }
 
     void giveUp(Reason why, Context context) {

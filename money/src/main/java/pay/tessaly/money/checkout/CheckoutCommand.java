@@ -165,7 +165,9 @@ public sealed interface CheckoutCommand extends Command {
         CAPTURE,
         EXPIRE,
         /** Only for one that waits for its shopper, so no shard below {@link FeatureLevel#V0_3} is sent it. */
-        LOOK_LATER;
+        LOOK_LATER,
+        /** Only a leader proposes it, and only at {@link FeatureLevel#V0_6}. */
+        DOUBT_CAPTURES;
 
         static final List<Action> ALL = List.of(values());
     }

@@ -40,6 +40,7 @@ final class CheckoutForm {
 
     private static final int HOLD_LACKS_TERMS = 128;
     private static final int VOUCHED_FOR = 256;
+    private static final int MAY_LOOK_WANTED = 512;
 
     private static final int GATEWAY = 1;
     private static final int ACTOR = 2;
@@ -66,6 +67,7 @@ final class CheckoutForm {
                 .number((checkout.captureAsked ? CAPTURE_ASKED : 0)
                         | (checkout.capturesInDoubt ? CAPTURES_IN_DOUBT : 0)
                         | (checkout.heardDecline ? HEARD_DECLINE : 0)
+                        | (checkout.mayLookWanted ? MAY_LOOK_WANTED : 0)
                         | (checkout.resent ? RESENT : 0)
                         | (checkout.vouchedFor ? VOUCHED_FOR : 0)
                         | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
@@ -117,6 +119,7 @@ final class CheckoutForm {
         checkout.captureAsked = (flags & CAPTURE_ASKED) != 0;
         checkout.capturesInDoubt = (flags & CAPTURES_IN_DOUBT) != 0;
         checkout.heardDecline = (flags & HEARD_DECLINE) != 0;
+        checkout.mayLookWanted = (flags & MAY_LOOK_WANTED) != 0;
         checkout.resent = (flags & RESENT) != 0;
         checkout.vouchedFor = (flags & VOUCHED_FOR) != 0;
         steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;

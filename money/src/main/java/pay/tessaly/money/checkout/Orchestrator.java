@@ -293,6 +293,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CAPTURE -> checkout.capture(context);
             case EXPIRE -> checkout.expire(context);
             case LOOK_LATER -> checkout.lookLater(context);
+            case DOUBT_CAPTURES -> HiddenUndoing.doubtCaptures(checkout, context);
         };
     }
 

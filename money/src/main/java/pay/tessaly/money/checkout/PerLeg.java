@@ -240,7 +240,8 @@ public final class PerLeg implements Encodable {
         if (legs.stream().allMatch(leg -> leg.state.isDropped())) {
             checkout.steps().voidNamesLegs |=
                     checkout.phase().isUndecided() && context.level().atLeast(FeatureLevel.V0_4);
-            checkout.giveUp(
+            HiddenUndoing.giveUp(
+                    checkout,
                     count(State.DECLINED) > 0
                             ? Reason.CAPTURE_DECLINED
                             : count(State.EXPIRED) > 0 ? Reason.TIMED_OUT : Reason.CANCELED,
@@ -265,9 +266,14 @@ public final class PerLeg implements Encodable {
         unrecorded.add(leg);
     }
 
+    /** A lone leg's cancel has its event only once it is no longer {@linkplain HiddenUndoing hidden}. */
+    void showCancel() {
+        unrecorded.add(0);
+    }
+
     /** Must follow every change to the checkout, and come before the checkout's own record. */
     void recordEnded(Checkout checkout, ShardHistory history) {
-        for (int leg : unrecorded) {
+        for (int leg : checkout.hidesUndoing() ? List.<Integer>of() : unrecorded) {
             EndedLeg ended = new EndedLeg(checkout, leg);
             history.append(Stored.ENDED_LEG, EndedLeg.key(checkout.key(), ended.seller()), ended);
         }

@@ -174,11 +174,11 @@ public final class LoadRun {
 
     private Nodes nodesFor(long runMs, EventLoopGroup loops) throws IOException, InterruptedException {
         Realism realism = workload.client().realism();
+        var cluster = new RemoteLedger(new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, AUDIT_PATIENCE);
         String shopKey = realism.storedKey()
-                ? new RemoteLedger(new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, AUDIT_PATIENCE)
-                        .makeShopKey("load-" + runMs + '-' + options.part().index())
+                ? cluster.makeShopKey("load-" + runMs + '-' + options.part().index())
                 : adminKey;
-        return new Nodes(nodeUrls, adminKey, shopKey, realism.huffman());
+        return new Nodes(nodeUrls, adminKey, shopKey, cluster.era(), realism.huffman());
     }
 
     /** If the ledger is behind with them, the audit goes on waiting while the journal grows. */

@@ -196,6 +196,17 @@ final class Book {
         }
     }
 
+    /** Whether it is an authorization that reserves money, or may yet. */
+    boolean isOpenHold(Operation operation) {
+        synchronized (lock(operation)) {
+            return operation.isReal()
+                    && operation.type() == OperationType.AUTHORIZATION
+                    && operation.status() != OperationStatus.DECLINED
+                    && !operation.has(Mark.VOIDED)
+                    && operation.uncovered() > 0;
+        }
+    }
+
     List<Operation> captures(Operation authorization) {
         List<Operation> captures = new ArrayList<>();
         synchronized (lock(authorization)) {

@@ -15,6 +15,7 @@ enum CallKind {
     SEARCH(null),
     SETTLEMENTS(null),
     CLOSE_KEY(null),
+    HOLDS(null),
     UNKNOWN(null);
 
     static final String READ_PREFIX = "/v1/operations/";
@@ -30,6 +31,7 @@ enum CallKind {
         if (request.method().equals("GET")) {
             return switch (path) {
                 case "/v1/operations" -> SEARCH;
+                case "/v1/holds" -> HOLDS;
                 case "/v1/settlements" -> SETTLEMENTS;
                 default -> path.startsWith(READ_PREFIX) ? READ : UNKNOWN;
             };

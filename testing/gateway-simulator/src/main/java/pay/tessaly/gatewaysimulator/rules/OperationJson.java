@@ -43,6 +43,19 @@ record OperationJson(Book book) {
         return new Response(200, Headers.JSON, object(json -> array(json, "operations", operations)));
     }
 
+    Response holds(int page) {
+        return new Response(200, Headers.JSON, object(json -> {
+            json.writeArrayPropertyStart("references");
+            book.log.page(page).stream()
+                    .filter(book::isOpenHold)
+                    .forEach(hold -> json.writeString(hold.labels().reference()));
+            json.writeEndArray();
+            if (page + 1 < book.log.pages()) {
+                json.writeStringProperty("next", Integer.toString(page + 1));
+            }
+        }));
+    }
+
     Response closed(String key, List<Operation> operations) {
         return new Response(
                 200,

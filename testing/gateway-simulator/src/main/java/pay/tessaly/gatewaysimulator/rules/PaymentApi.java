@@ -131,6 +131,11 @@ final class PaymentApi implements Handler {
                                 worker.nowUs(),
                                 worker.gateway().breaches().searchLagMs() * 1000)));
             }
+            case HOLDS -> {
+                Query query = Query.of(request);
+                int page = query.text("after").isEmpty() ? 0 : (int) query.number("after", 0, 0, book.log.pages());
+                yield new Work.Answer("", () -> json.holds(page));
+            }
             case CLOSE_KEY -> writes.close(request);
             case SETTLEMENTS -> {
                 Query query = Query.of(request);

@@ -23,15 +23,18 @@ public final class Nodes {
     private final AtomicLongArray skipUntilNanos;
 
     public Nodes(List<URI> urls, String adminKey) {
-        this(urls, adminKey, adminKey, false);
+        this(urls, adminKey, adminKey, "", false);
     }
 
-    /** @param shopKey for the calls about one checkout */
-    public Nodes(List<URI> urls, String adminKey, String shopKey, boolean usesHuffman) {
+    /**
+     * @param shopKey for the calls about one checkout
+     * @param era empty unless a restore of the cluster has lost history
+     */
+    public Nodes(List<URI> urls, String adminKey, String shopKey, String era, boolean usesHuffman) {
         this.usesHuffman = usesHuffman;
         this.urls = List.copyOf(urls);
-        headers = headersWith(adminKey);
-        shopHeaders = headersWith(shopKey);
+        headers = headersWith(adminKey, era);
+        shopHeaders = headersWith(shopKey, era);
         skipUntilNanos = new AtomicLongArray(urls.size());
         for (int node = 0; node < urls.size(); node++) {
             skipUntilNanos.set(node, System.nanoTime());
@@ -46,8 +49,10 @@ public final class Nodes {
         return urls.get(node);
     }
 
-    private static Headers headersWith(String key) {
-        return Headers.of("authorization", "Bearer " + key, "content-type", "application/json");
+    private static Headers headersWith(String key, String era) {
+        return era.isEmpty()
+                ? Headers.of("authorization", "Bearer " + key, "content-type", "application/json")
+                : Headers.of("authorization", "Bearer " + key, "content-type", "application/json", "tpay-era", era);
     }
 
     Headers headers(String target) {

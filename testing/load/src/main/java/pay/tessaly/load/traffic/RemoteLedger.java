@@ -93,6 +93,18 @@ public final class RemoteLedger implements Ledger {
         return await(target, get(target), Json::trialBalance);
     }
 
+    /** The era that a run's ids are new in. A release before 0.6 has none. */
+    public String era() throws IOException {
+        String target = "/v1/era";
+        CompletableFuture<Answer> read = get(target);
+        return read.join().response().status() == 404
+                ? ""
+                : await(
+                        target,
+                        read,
+                        body -> Json.MAPPER.readTree(body).required("era").stringValue());
+    }
+
     /** Has the cluster make a key for checkouts, and returns its secret once every node takes it. */
     public String makeShopKey(String name) throws IOException, InterruptedException {
         Line line = lines.getFirst();

@@ -63,6 +63,16 @@ public final class Resends extends RestoreScenario {
                     reply);
         }
         resume(steps);
+        for (String path : paths("spoiled")) {
+            Violation.unless(
+                    authorized.contains(path)
+                            || client.await("PUT", path, order(900))
+                                    .text("code")
+                                    .equals("old_era"),
+                    "the repeat of %s was taken as new",
+                    path);
+        }
+        client.claimAllAreNew();
         paths("spoiled").forEach(path -> submit(path, 900));
         world.time().passMs(SETTLE_MS);
         Violation.unless(

@@ -25,6 +25,7 @@ public final class RestoredFailovers extends RestoreScenario {
     void afterBackup(Copier.Copy copy, Disk backup) {
         world.machines().forEach(Machine::kill);
         orders.heal();
+        world.client().claimAllAreNew();
         orders.sendAllAgain();
         RestoreSteps steps = restoreAndPromote(copy, backup);
         steps.nameKnownGateways();

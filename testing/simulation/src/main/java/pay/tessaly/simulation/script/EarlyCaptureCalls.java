@@ -15,6 +15,7 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -64,12 +65,19 @@ public final class EarlyCaptureCalls implements Scenario {
         time.any(scripts).run();
     }
 
-    /** The cancel is proposed before the gateway answers, and commits after the captures have left. */
+    /** The cancel is proposed before the gateway answers, and commits afterwards. */
     private void cancelJustAhead() {
         Machine leader = submit(CALM, 900);
         stopCommits(leader);
         world.client().call(leader, "POST", PATH + "/cancel", "", _ -> {});
-        awaitEarlyCaptures(anyCaptureWeather());
+        stage.passMs(20);
+        setWeather(anyCaptureWeather());
+        stage.passMs(100);
+        setWeather(CALM);
+        Violation.unless(
+                succeeded(OperationType.AUTHORIZATION).size() == 1
+                        && calls.stream().noneMatch(each -> each.target().equals(CAPTURES)),
+                "there is no hold, or a capture followed the cancel");
         stage.letThrough(_ -> true);
         expect("compensated", "cancels just ahead of a hold");
     }
@@ -83,12 +91,23 @@ public final class EarlyCaptureCalls implements Scenario {
         refuse(_ -> true);
         changeLeader();
         if (!timesOut) {
-            world.client().await("POST", PATH + "/cancel", "");
+            cancelUntilSaved();
         }
         time.passMs(3000);
         refuse(request -> request.target().equals("/v1/voids"));
         time.passMs(time.any(List.of(0, 20_000)));
         expect("compensated", timesOut ? "timeouts under a new leader" : "cancels under a new leader");
+    }
+
+    private void cancelUntilSaved() {
+        List<Reply> replies = new ArrayList<>();
+        world.client().call("POST", PATH + "/cancel", "", replies::add);
+        time.passUntil(() -> !replies.isEmpty(), 20_000);
+        Reply reply = replies.getFirst();
+        if (reply.isRetriable() && !reply.text("detail").contains("confirm the void")) {
+            time.passMs(100);
+            cancelUntilSaved();
+        }
     }
 
     private void outageOutlastsTheKeys() {

@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import tools.jackson.databind.JsonNode;
@@ -26,16 +29,29 @@ public final class Client {
     private final World world;
     private final Timeline time;
     private String era = "";
-    private boolean followsEra = true;
+    private boolean claimsAllAreNew;
+    /** By path, the era of each payment's first attempt. */
+    private final Map<String, String> firstSentIn = new HashMap<>();
 
     Client(World world) {
         this.world = world;
         time = world.time();
     }
 
-    /** By default each call claims to be new, so that no other rule of a restore is hidden behind that of the era. */
-    public void stayInEra() {
-        followsEra = false;
+    /** Its repeats now claim to be new, so that the rules behind that of the era are reached. */
+    public void claimAllAreNew() {
+        claimsAllAreNew = true;
+    }
+
+    private String eraOf(String method, String target) {
+        return method.equals("PUT") && !claimsAllAreNew
+                ? firstSentIn.computeIfAbsent(target.split("\\?", 2)[0], _ -> presentEra())
+                : presentEra();
+    }
+
+    private String presentEra() {
+        era = world.placement().map(Era::of).orElse(era);
+        return era;
     }
 
     public void call(String method, String target, String json, Consumer<Reply> then) {
@@ -48,8 +64,13 @@ public final class Client {
 
     public void callWithKey(
             String key, Machine machine, String method, String target, String json, Consumer<Reply> then) {
-        Headers headers =
-                Headers.of("authorization", "Bearer " + key, "content-type", "application/json", "tpay-era", era);
+        Headers headers = Headers.of(
+                "authorization",
+                "Bearer " + key,
+                "content-type",
+                "application/json",
+                "tpay-era",
+                eraOf(method, target));
         Request request = new Request(method, target, headers, json.getBytes(UTF_8));
         long sentUs = time.nowUs();
         time.trace(() -> "a client calls " + machine + ": " + describe(request));
@@ -66,12 +87,7 @@ public final class Client {
                                     && response.headers().get("retry-after") != null),
                     "a refusal doesn't say that it is retriable: %s",
                     reply);
-            if (followsEra && reply.text("code").equals("old_era")) {
-                era = String.valueOf(response.headers().get("tpay-era"));
-                callWithKey(key, machine, method, target, json, then);
-            } else {
-                then.accept(reply);
-            }
+            then.accept(reply);
         });
     }
 

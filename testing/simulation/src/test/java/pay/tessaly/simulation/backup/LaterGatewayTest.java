@@ -66,7 +66,6 @@ class LaterGatewayTest {
         time.passMs(100_000);
         once("POST", "/v1/restore/resume", "{}");
         time.passMs(1000);
-        world.client().stayInEra();
         order(AT_B);
         order(ORDER.formatted(""));
         time.passMs(5000);
@@ -136,6 +135,7 @@ class LaterGatewayTest {
         assertThat(setB("closed").status()).isEqualTo(200);
         order(ORDER.formatted(""));
         steps.resume("{}");
+        world.client().claimAllAreNew();
 
         assertThat(order(ORDER.formatted("")).text("status")).isEqualTo("completed");
         assertThat(payOut().text("status")).isEqualTo("paid");

@@ -177,6 +177,7 @@ class PayoutGatewayTest {
         if (isLate) {
             shop.steps.resume("{}");
             assertThat(shop.call("DELETE", "/v1/restore", "").status()).isEqualTo(200);
+            shop.world.client().claimAllAreNew();
         }
 
         if (byRun) {

@@ -214,7 +214,7 @@ class RecoveryTest {
                 .intercept(request -> new String(request.body(), UTF_8).contains(":c:c:b:") ? Shop.DOWN : null);
         shop.order("c", "", "a", "b");
         shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
-        shop.post("c/cancel");
+        shop.postOnce("c/cancel");
         shop.restoreAndPromote();
         shop.order("c", "", "a", "b");
         shop.steps.resume("{}");

@@ -121,6 +121,7 @@ class RejectedAfterRestoreTest {
         shop.refund("c", "a", 100);
         shop.world.time().passMs(failingS * 1000L);
         restore(isFinished);
+        shop.world.client().claimAllAreNew();
         shop.refund("c", "a", 100);
         shop.world.time().passMs(5000);
 
@@ -156,6 +157,7 @@ class RejectedAfterRestoreTest {
                 .setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 900000, \"p99\": 900000}}"));
         shop.refund("c", "a", 100);
         restore(true);
+        shop.world.client().claimAllAreNew();
         shop.sell("later", "a");
         shop.refund("c", "a", 100);
         shop.world.time().passMs(120_000);
@@ -171,7 +173,6 @@ class RejectedAfterRestoreTest {
         shop.world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
         shop.refund("c", "a", 100);
         restore(false);
-        shop.world.client().stayInEra();
         var none = new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(StandardCharsets.UTF_8));
         shop.world.gateway().intercept(request -> request.target().matches(".*reference=.*:r:.*") ? none : null);
 

@@ -76,6 +76,7 @@ class ResentFullRefundTest {
         shop.steps.await("can_resume");
         if (isFinished) {
             finish();
+            shop.world.client().claimAllAreNew();
         }
     }
 

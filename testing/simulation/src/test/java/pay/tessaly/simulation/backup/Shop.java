@@ -3,6 +3,7 @@ package pay.tessaly.simulation.backup;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -81,6 +82,13 @@ final class Shop {
 
     Reply post(String checkoutPath) {
         return call("POST", "/v1/checkouts/" + checkoutPath + "?wait=5", "");
+    }
+
+    Reply postOnce(String checkoutPath) {
+        List<Reply> replies = new ArrayList<>();
+        world.client().call("POST", "/v1/checkouts/" + checkoutPath, "", replies::add);
+        world.time().passUntil(() -> !replies.isEmpty(), 20_000);
+        return replies.getFirst();
     }
 
     Reply refund(String checkout, String seller, long amount) {

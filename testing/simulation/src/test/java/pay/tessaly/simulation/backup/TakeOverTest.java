@@ -65,8 +65,8 @@ class TakeOverTest {
 
     @Test
     void aCancelWhoseVoidNeverLeftStands() {
-        assertThat(UntracedTest.cancelWhileTheGatewayTakesNoWrites(shop, 0).text("status"))
-                .isEqualTo("compensating");
+        assertThat(UntracedTest.cancelWhileTheGatewayTakesNoWrites(shop).status())
+                .isEqualTo(504);
         loseAllAndRestore();
 
         assertThat(shop.call("GET", "/v1/checkouts/c?wait=9", "").text("status"))

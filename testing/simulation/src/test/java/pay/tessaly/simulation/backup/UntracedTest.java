@@ -5,16 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
+import tools.jackson.databind.JsonNode;
 
 /** What neither the backup nor any read of the gateway shows. */
 class UntracedTest {
+    private static final String OTHER_CARD = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok_other", "capture": "manual",
+             "legs": [{"seller": "a", "amount": 1000}]}""";
     private static final String DESTROYED = "{\"old_nodes\": \"destroyed\"}";
+
+    private static final String HOLDS = "/v1/restore/holds";
 
     private final Shop shop = new Shop();
 
@@ -105,7 +115,6 @@ class UntracedTest {
         shop.world.time().passMs(60_000);
         shop.restoreAndPromote();
         shop.steps.resume("{}");
-        shop.world.client().stayInEra();
 
         assertThat(shop.order("c", "", "a").text("code")).isEqualTo("old_era");
         shop.call("DELETE", "/v1/restore", "");
@@ -121,10 +130,11 @@ class UntracedTest {
         shop.backUp();
         assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("failed");
         assertThat(shop.payOut("a", "p", 5).text("status")).isEqualTo("failed");
+        assertThat(shop.call("PUT", "/v1/checkouts/c/full-refunds/f", "").status())
+                .isEqualTo(409);
         shop.post("c/capture");
         shop.restoreAndPromote();
         shop.steps.resume("{}");
-        shop.world.client().stayInEra();
 
         assertThat(shop.order("c", Shop.MANUAL, "a").text("status")).isEqualTo("completed");
         assertThat(List.of(
@@ -136,29 +146,35 @@ class UntracedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "lost-authorization-stays-on-the-card", withExceptions = AssertionError.class)
     void aLostHoldThatNobodySendsAgainIsVoided() {
+        shop.order("old", Shop.MANUAL, "a");
         shop.backUp();
-        shop.order("c", Shop.MANUAL, "a");
+        shop.order("lost", Shop.MANUAL, "a");
+        shop.order("resent", Shop.MANUAL, "a");
         shop.restoreAndPromote();
         shop.steps.resume("{}");
+        assertThat(shop.call("GET", HOLDS + "?gateway=gateway-1", "").text("code"))
+                .isEqualTo("not_reconciled");
+        shop.order("resent", Shop.MANUAL, "a");
+        shop.order("new", Shop.MANUAL, "a");
         shop.call("DELETE", "/v1/restore", "");
-        shop.world.time().passMs(120_000);
+        shop.world.time().passMs(5000);
 
-        assertThat(shop.made(OperationType.VOID)).hasSize(1);
+        assertThat(openHolds()).hasSize(4);
+        assertThat(shop.call("POST", HOLDS, "{\"references\": " + openHolds() + "}")
+                        .number("voided"))
+                .isOne();
+        assertThat(shop.made(OperationType.VOID)).map(OperationRecord::checkout).containsExactly("lost");
+        assertThat(openHolds()).hasSize(3);
+        shop.assertBooksAgree();
+
+        shop.refuse("/v1/holds?after=", 404);
+        assertThat(shop.call("GET", HOLDS + "?gateway=gateway-1", "").text("code"))
+                .isEqualTo("holds_unlisted");
     }
 
-    /** This client takes up the era that a refusal names, as the Java client does for an id that its process hasn't sent. */
-    @Test
-    @ExpectedToFail(value = "restore-charges-a-rejected-order", withExceptions = AssertionError.class)
-    void norIsARejectedOrderThatARestartedClientRepeatsCharged() {
-        shop.backUp();
-        shop.refuse("/v1/authorizations", 422);
-        shop.order("c", "", "a");
-        shop.world.time().passMs(60_000);
-        recover();
-
-        assertThat(shop.order("c", "", "a").text("status")).isNotEqualTo("completed");
+    private JsonNode openHolds() {
+        return shop.world.client().get(HOLDS + "?gateway=gateway-1").path("references");
     }
 
     @Test
@@ -195,18 +211,61 @@ class UntracedTest {
         shop.backUp();
         shop.order("c", Shop.MANUAL, "a");
         shop.restoreAndPromote();
-        String other = """
-                {"shopper": "u", "currency": "USD", "payment_method": "tok_other", "capture": "manual",
-                 "legs": [{"seller": "a", "amount": 1000}]}""";
 
-        assertThat(shop.call("PUT", "/v1/checkouts/c", other).text("code")).isEqualTo("id_reused");
+        assertThat(shop.call("PUT", "/v1/checkouts/c", OTHER_CARD).text("code")).isEqualTo("id_reused");
         assertThat(shop.order("c", Shop.MANUAL, "a").isSuccess()).isTrue();
     }
 
     @Test
-    @ExpectedToFail(value = "restore-completes-unvoided-cancel", withExceptions = AssertionError.class)
-    void aCancelWhoseVoidNeverLeftStands() {
-        cancelWhileTheGatewayTakesNoWrites(shop, 0);
+    void norByAnotherOrderThroughACallbackWithoutMetadata() {
+        shop.backUp();
+        shop.order("c", Shop.MANUAL, "a");
+        recover();
+        shop.call("DELETE", "/v1/restore", "");
+        shop.world.time().passMs(5000);
+        shop.world.client().claimAllAreNew();
+        shop.refuse("/v1/authorizations", 502);
+        shop.call("PUT", "/v1/checkouts/c?wait=1", OTHER_CARD);
+
+        shop.world.gateway().callBack("""
+                {"operation": {"id": "%s", "type": "authorization", "status": "succeeded", "amount": 1000, "currency": "USD",
+                 "reference": "%s:a:c::1"}}""".formatted(
+                        shop.made(OperationType.AUTHORIZATION).getFirst().id(),
+                        shop.world.placement().orElseThrow().clusterName()));
+
+        assertThat(statusOf(shop)).isNotEqualTo("authorized");
+    }
+
+    @Test
+    void norIsOneThatNamesNoCardByANewOrder() {
+        Shop old = new Shop(FeatureLevel.V0_4);
+        old.backUp();
+        old.order("c", Shop.MANUAL, "a");
+        old.world.machines().forEach(Machine::upgrade);
+        old.restoreAndPromote();
+        old.steps.resume("{}");
+        old.world.client().claimAllAreNew();
+
+        assertThat(old.call("PUT", "/v1/checkouts/c", OTHER_CARD).text("code")).isEqualTo("id_reused");
+    }
+
+    /** The gateway has the same record as if the cancel had come too late, so a restore completes the order. */
+    @Test
+    void aCancelWhoseVoidNeverLeftIsNotConfirmed() {
+        assertThat(cancelWhileTheGatewayTakesNoWrites(shop).status()).isEqualTo(504);
+        assertThat(statusOf(shop)).isEqualTo("authorized");
+        shop.restoreAndPromote();
+        shop.order("c", "", "a");
+        shop.steps.resume("{}");
+
+        assertThat(shop.post("c/cancel").text("code")).isEqualTo("already_completed");
+    }
+
+    @Test
+    void oneThatIsConfirmedStands() {
+        cancelWhileTheGatewayTakesNoWrites(shop);
+        shop.refuse("/v1/refunds", 502);
+        assertThat(shop.post("c/cancel").text("status")).isEqualTo("compensating");
         shop.restoreAndPromote();
         shop.order("c", "", "a");
         shop.steps.resume("{}");
@@ -214,24 +273,61 @@ class UntracedTest {
         assertThat(shop.post("c/cancel").text("status")).isEqualTo("compensated");
     }
 
-    /** The client sends the same two requests again in both, so whatever a restore does is wrong for one. */
     @Test
-    void butLeavesTheSameRecordAsOneThatCameTooLate() {
-        Shop twin = new Shop();
+    void aTimeoutWhoseVoidNeverLeftIsNotShown() {
+        shop.refuse("/v1/captures", 502);
+        shop.order("c", "\"timeout_s\": 5,", "a");
+        takeNoWrites(shop);
+        shop.world.time().passMs(10_000);
+        shop.world.machines().forEach(Machine::kill);
+        shop.world.machines().forEach(Machine::start);
+        assertThat(statusOf(shop)).isEqualTo("authorized");
 
-        assertThat(cancelWhileTheGatewayTakesNoWrites(shop, 0).text("status")).isEqualTo("compensating");
-        assertThat(cancelWhileTheGatewayTakesNoWrites(twin, 5000).text("code")).isEqualTo("already_completed");
-        assertThat(shop.world.gateway().operations())
-                .hasSize(2)
-                .isEqualTo(twin.world.gateway().operations());
+        shop.world.gateway().intercept(_ -> null);
+        shop.world.time().passMs(60_000);
+        assertThat(statusOf(shop)).isEqualTo("compensated");
     }
 
-    static Reply cancelWhileTheGatewayTakesNoWrites(Shop shop, long afterMs) {
+    @ParameterizedTest
+    @ValueSource(strings = {"c/cancel", "c/legs/a/cancel"})
+    void norIsTheCancelOfAHoldWithOneLeg(String cancel) {
+        shop.order("c", Shop.MANUAL, "a");
+        takeNoWrites(shop);
+
+        assertThat(shop.postOnce(cancel).status()).isEqualTo(504);
+        assertThat(shop.world.client().get("/v1/checkouts/c").toString())
+                .contains("authorized")
+                .doesNotContain("canceled");
+        assertThat(shop.postOnce("c/capture").status()).isEqualTo(503);
+    }
+
+    @Test
+    void norThatOfAnOrderWhoseCapturesAnEarlierLeaderMayHaveSent() {
+        takeNoWrites(shop);
+        shop.order("c", "", "a");
+        shop.world.machines().forEach(Machine::kill);
+        shop.world.machines().forEach(Machine::start);
+        shop.world.time().passMs(10_000);
+
+        assertThat(shop.postOnce("c/cancel").status()).isEqualTo(504);
+        assertThat(statusOf(shop)).isEqualTo("pending");
+        shop.world.gateway().intercept(_ -> null);
+        assertThat(shop.post("c/cancel").text("reason")).isEqualTo("canceled");
+    }
+
+    static Reply cancelWhileTheGatewayTakesNoWrites(Shop shop) {
         shop.backUp();
         shop.world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 1500, \"p99\": 1500}}"));
         shop.order("c", "", "a");
+        takeNoWrites(shop);
+        return shop.postOnce("c/cancel");
+    }
+
+    private static void takeNoWrites(Shop shop) {
         shop.world.gateway().intercept(request -> request.method().equals("POST") ? Shop.DOWN : null);
-        shop.world.time().passMs(afterMs);
-        return shop.post("c/cancel");
+    }
+
+    private static String statusOf(Shop shop) {
+        return shop.call("GET", "/v1/checkouts/c?wait=1", "").text("status");
     }
 }

@@ -1,0 +1,193 @@
+package pay.tessaly.api.backup;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fanout;
+import pay.tessaly.api.Fields;
+import pay.tessaly.api.Problem;
+import pay.tessaly.api.Route;
+import pay.tessaly.api.payments.ResentPayments;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.EveryGateway;
+import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayLinks;
+import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.gateway.Gateways;
+import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.engine.gateway.OpenHolds;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.SpareHolds;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Trace;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+
+/**
+ * Frees the money that a lost cluster reserved for orders which nobody sent again. That waits for the finish, since until then a repeat of the
+ * order may take its hold up. Each call can be repeated.
+ */
+public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways) {
+    private static final String PATH = "/v1/restore/holds";
+    private static final int MAX_LISTED = 100;
+    private static final long LIST_TIMEOUT_MS = 4000;
+
+    public List<Route> routes() {
+        return List.of(
+                new Route("GET", PATH, Route.Access.ADMIN, this::list),
+                new Route("POST", PATH, Route.Access.ADMIN, this::release));
+    }
+
+    private void list(Exchange exchange) {
+        requireFinished(exchange);
+        GatewayEntry entry = GatewayRoster.of(exchange.placement())
+                .named(Objects.requireNonNullElse(exchange.target().parameter("gateway"), ""));
+        if (entry == null) {
+            throw Problem.notFound("there is no such gateway");
+        }
+        String after = Objects.requireNonNullElse(exchange.target().parameter("after"), "");
+        HttpGateway.Endpoint client = links.to(entry, exchange.reactor());
+        client.send(OpenHolds.request(links.flags().key(), after), LIST_TIMEOUT_MS, answer -> {
+            client.close();
+            exchange.run(() -> {
+                OpenHolds page = OpenHolds.in(answer);
+                if (page == null || (!after.isEmpty() && page.next().equals(after))) {
+                    String detail = "the gateway " + entry.name() + " doesn't list its open authorizations";
+                    throw answer.status() == 404
+                            ? new Problem(
+                                    409,
+                                    "holds_unlisted",
+                                    detail
+                                            + ", so those of lost orders are still on their cards; get the providers' lists for `tpay recover --finish --holds FILE`")
+                            : Problem.unavailable(detail);
+                }
+                List<String> own = page.references().stream()
+                        .filter(each -> holdOf(exchange, each) != null)
+                        .toList();
+                exchange.json(200, json -> {
+                    json.writePOJOProperty("references", own)
+                            .writeBooleanProperty("more", !page.next().isEmpty());
+                    Json.optional(json, "next", page.next());
+                });
+            });
+        });
+    }
+
+    private static @Nullable OperationRef holdOf(Exchange exchange, String reference) {
+        OperationRef ref = new References(exchange.placement().clusterName()).parse(reference);
+        return ref != null && ref.kind() == OperationRef.Kind.AUTHORIZATION ? ref : null;
+    }
+
+    private void release(Exchange exchange) {
+        requireFinished(exchange);
+        Fields body = exchange.body(Set.of("references"));
+        List<OperationRef> refs = new ArrayList<>();
+        for (String reference : body.texts("references")) {
+            OperationRef ref = holdOf(exchange, reference);
+            if (ref == null) {
+                throw body.invalid(
+                        "references[" + refs.size() + ']',
+                        "must be that of an authorization of this cluster, as in "
+                                + exchange.placement().clusterName() + ":a:CHECKOUT::1");
+            }
+            refs.add(ref);
+        }
+        if (refs.size() > MAX_LISTED) {
+            throw body.invalid("references", "must be at most " + MAX_LISTED);
+        }
+        int[] voided = {0};
+        Fanout.forEach(
+                refs,
+                (ref, next) -> findIfLost(exchange, ref, holds -> {
+                    voided[0] += holds.size();
+                    Fanout.forEach(holds, (hold, done) -> send(exchange, ref.owner(), hold, done), next);
+                }),
+                () -> exchange.json(200, json -> json.writeNumberProperty("voided", voided[0])));
+    }
+
+    /** A checkout is saved before its authorization leaves, so one that is still unknown after the search didn't make what that shows. */
+    private void findIfLost(Exchange exchange, OperationRef ref, Consumer<List<GatewayOperation>> then) {
+        Runnable none = () -> then.accept(List.of());
+        ifUnknown(
+                exchange,
+                ref.owner(),
+                none,
+                () -> new EveryGateway(gateways.apply(exchange.reactor()), true)
+                        .search(
+                                ref,
+                                (result, found) -> exchange.run(() -> {
+                                    if (found.isEmpty()) {
+                                        throw result == GatewayResult.Nothing.NOT_FOUND
+                                                ? new Problem(
+                                                        409,
+                                                        "not_shown",
+                                                        "no gateway shows an authorization of " + ref.owner())
+                                                : Problem.unavailable("a gateway's search doesn't answer");
+                                    }
+                                    ifUnknown(
+                                            exchange,
+                                            ref.owner(),
+                                            none,
+                                            () -> then.accept(found.stream()
+                                                    .filter(each -> each.traceStatus() != Trace.Status.DECLINED)
+                                                    .toList()));
+                                })));
+    }
+
+    private static void ifUnknown(Exchange exchange, String id, Runnable ifKnown, Runnable then) {
+        ResentPayments.ifUnknown(
+                exchange,
+                exchange.placement().owner(ShardKinds.CHECKOUT, id),
+                new Query.Find(id, Query.Until.NOW, 0),
+                ifKnown,
+                then);
+    }
+
+    /** A second void does no harm, and a key may have stored an error, so each has a key of its own. */
+    private void send(Exchange exchange, String checkout, GatewayOperation hold, Runnable done) {
+        OperationRef ref = SpareHolds.voidOf(checkout, hold.id());
+        int attempt = exchange.reactor().loop().random().nextInt(1, Integer.MAX_VALUE);
+        var call = new GatewayCall(
+                new OperationRef(ref.kind(), checkout, ref.part(), attempt),
+                hold.gateway(),
+                0,
+                0,
+                hold.currency().toUpperCase(Locale.ROOT),
+                hold.id(),
+                new GatewayCall.Undoing("lost_order"));
+        gateways.apply(exchange.reactor())
+                .of(hold.gateway(), checkout)
+                .gateway()
+                .send(
+                        call,
+                        answer -> exchange.run(() -> {
+                            if (!answer.isSuccess() && !(answer instanceof GatewayResult.Pending)) {
+                                throw new Problem(
+                                        504,
+                                        "outcome_unknown",
+                                        "the gateway didn't confirm the void for " + checkout + "; send this again");
+                            }
+                            done.run();
+                        }));
+    }
+
+    private static void requireFinished(Exchange exchange) {
+        if (RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE) {
+            throw new Problem(409, "not_reconciled", "run `tpay open-payouts` and `tpay recover --finish` first");
+        }
+        if (!RecoveryStage.hasOutwaited(exchange.placement())) {
+            throw Problem.notFound("no restore of this cluster has lost history");
+        }
+    }
+}

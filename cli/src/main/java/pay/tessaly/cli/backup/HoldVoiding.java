@@ -1,0 +1,43 @@
+package pay.tessaly.cli.backup;
+
+import java.util.List;
+import java.util.stream.Gatherers;
+import pay.tessaly.cli.remote.Remote;
+import tools.jackson.databind.JsonNode;
+
+/** Has a cluster whose restore is finished void the authorizations of the orders that it lost. Each method returns how many it voided. */
+record HoldVoiding(Remote remote) {
+    private static final String HOLDS = "/v1/restore/holds";
+    private static final int REFERENCES_A_CALL = 20;
+
+    /** Goes by the gateways' own lists. */
+    int ofAllOpen() throws InterruptedException {
+        int voided = 0;
+        for (JsonNode gateway : remote.get("/v1/gateways").path("gateways")) {
+            String after = null;
+            for (boolean more = !gateway.path("state").asString().equals("closed"); more; ) {
+                JsonNode page = remote.get(
+                        HOLDS, Remote.fields("gateway", gateway.path("name").asString(), "after", after));
+                voided += of(page.path("references")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .toList());
+                after = page.path("next").asString("");
+                more = page.path("more").asBoolean();
+            }
+        }
+        return voided;
+    }
+
+    int of(List<String> references) throws InterruptedException {
+        int voided = 0;
+        for (List<String> some : references.stream()
+                .gather(Gatherers.windowFixed(REFERENCES_A_CALL))
+                .toList()) {
+            voided += remote.call("POST", HOLDS, Remote.fields("references", some))
+                    .path("voided")
+                    .asInt();
+        }
+        return voided;
+    }
+}

@@ -1,0 +1,59 @@
+package pay.tessaly.money.checkout;
+
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.checkout.Checkout.Phase;
+import pay.tessaly.money.checkout.Checkout.Reason;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Step;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * A restore from a backup goes by the gateway's record. While that may show a checkout as sold or held, and has no sign that it was given up,
+ * the checkout therefore reads as it did before. Nothing is hidden below V0_6.
+ */
+public final class HiddenUndoing {
+    private HiddenUndoing() {}
+
+    /**
+     * For a reason that the gateway doesn't know. A restore has a hold of several legs confirmed, and knows a hold's deadline. A checkout that a
+     * restore has reinstated can't wait for its void, which leaves only after the resume.
+     */
+    static void giveUp(Checkout checkout, Reason why, Context context) {
+        boolean isSingleHold = checkout.phase == Phase.HELD
+                && why == Reason.CANCELED
+                && checkout.order().legCount() == 1;
+        checkout.mayLookWanted |= (checkout.phase == Phase.CAPTURING || isSingleHold)
+                && checkout.order().needsCard()
+                && !checkout.steps.skipsVoidKeys
+                && context.level().atLeast(FeatureLevel.V0_6);
+        checkout.giveUp(why, context);
+    }
+
+    /** An earlier leader may have sent its captures early. This comes just before a cancel or a timeout. */
+    static Verdict doubtCaptures(Checkout checkout, Context context) {
+        if (checkout.phase == Phase.AUTHORIZING && !checkout.mayLookWanted && !checkout.steps.skipsVoidKeys) {
+            checkout.mayLookWanted = true;
+            checkout.advance(context);
+        }
+        return Verdict.OK;
+    }
+
+    static void settled(Checkout checkout, Kind kind, Step step) {
+        boolean isSign = kind == Kind.AUTHORIZATION ? step.isDeclined() : kind != Kind.CAPTURE && !step.isOpen();
+        if (isSign && checkout.hidesUndoing() && checkout.steps.perLeg != null) {
+            checkout.steps.perLeg.showCancel();
+        }
+        checkout.mayLookWanted &= checkout.phase == Phase.UNDOING && !isSign;
+    }
+
+    public static Phase shownPhase(Checkout checkout) {
+        if (!checkout.hidesUndoing()) {
+            return checkout.phase;
+        }
+        return checkout.steps.authorization().hasSucceeded() ? Phase.HELD : Phase.AUTHORIZING;
+    }
+
+    public static Reason shownReason(Checkout checkout) {
+        return checkout.hidesUndoing() ? Reason.NONE : checkout.reason();
+    }
+}
