@@ -24,6 +24,9 @@ public final class Challenges {
     /** A step's record, which is its event, is keyed by the checkout's id, this, and the step's name. */
     private static final String STEP_MARK = "#!";
 
+    private static final String BEGUN = "requires_action";
+    private static final String PASSED = "authenticated";
+
     private final Orchestrator shard;
     private final ShardHistory history;
 
@@ -43,7 +46,7 @@ public final class Challenges {
         if (authorization.isOpen() && authorization.attempt() == asked.ref().attempt()) {
             checkout.await(Challenge.begin(asked.operation(), asked.url(), allowed.timeoutS(), context), context);
             context.effects().settled(asked.ref());
-            save(checkout, checkout.awaitsShopper(), "requires_action", context);
+            save(checkout, checkout.awaitsShopper(), BEGUN, context);
         }
         return Verdict.OK;
     }
@@ -66,7 +69,7 @@ public final class Challenges {
             } else {
                 waiting.expire(context);
             }
-            save(waiting, waiting.reason() == Checkout.Reason.NONE, "authenticated", context);
+            save(waiting, waiting.reason() == Checkout.Reason.NONE, PASSED, context);
         }
         return Verdict.OK;
     }
@@ -78,7 +81,7 @@ public final class Challenges {
         if (checkout != null && challenge != null) {
             checkout.endWait(
                     new Outcome(authorizationOf(checkout), Outcome.Result.SUCCEEDED, challenge.operation()), context);
-            save(checkout, true, "authenticated", context);
+            save(checkout, true, PASSED, context);
         }
         return Verdict.OK;
     }
@@ -96,6 +99,10 @@ public final class Challenges {
                 checkout.key(),
                 "",
                 checkout.steps().authorization().attempt());
+    }
+
+    static boolean isStep(String name) {
+        return name.equals(BEGUN) || name.equals(PASSED);
     }
 
     public static String checkoutOf(String stepKey) {

@@ -23,11 +23,11 @@ public record ChargebackAllocation(
         Requester requester,
         long atMs)
         implements Encodable {
-    /** It follows the checkout's id, where no other key has it. */
+    /** It follows the checkout's id. Only the key of a challenge's step has it there too. */
     private static final String MARK = "#!";
 
     public static String key(String checkout, String operation) {
-        return checkout + MARK + operation;
+        return checkout + MARK + operation + (Challenges.isStep(operation) ? "\n" : "");
     }
 
     static boolean isKey(String key) {

@@ -160,6 +160,11 @@ public final class LegBalance implements Encodable {
      * them otherwise: catching up would undo that. It is then in proportion to what is left.
      */
     Split nextSplit(Split leg, long amount) {
+        return nextSplit(leg, amount, Allocation.UNSET);
+    }
+
+    /** @param statedTax if it is less than usual, it leaves the fee more room */
+    Split nextSplit(Split leg, long amount, long statedTax) {
         if (!isAllocated()) {
             return ProRata.next(leg, refunded, amount);
         }
@@ -167,7 +172,9 @@ public final class LegBalance implements Encodable {
         long fee = ProRata.scale(Math.max(0, leg.fee() - refunded.fee()), amount, unrefunded);
         long tax = ProRata.scale(Math.max(0, leg.tax() - refunded.tax()), amount, unrefunded);
         tax = Math.min(Math.min(tax, taxLeft(leg)), amount);
-        return new Split(amount, Math.min(Math.min(fee, feeLeft(leg)), amount - tax), tax);
+        long room = amount - (statedTax == Allocation.UNSET ? tax : Math.min(tax, statedTax));
+        fee = Math.min(Math.min(fee, feeLeft(leg)), room);
+        return new Split(amount, fee, Math.min(tax, amount - fee));
     }
 
     /** Whether a client or finance has said who bears something that still stands. */
@@ -197,16 +204,16 @@ public final class LegBalance implements Encodable {
 
     /**
      * Must precede the taking of a refund. If that is of all the rest, it returns all fee and tax that it doesn't state.
+     * Where they would fit into its amount, they give way to what it does state, as in any refund.
      *
      * @param usual see {@link #nextSplit}
      */
     void returnRest(Split leg, Split usual, Allocation asked, FeatureLevel level) {
         if (level.atLeast(FeatureLevel.V0_6) && isAllocated() && refunded.amount() + usual.amount() == leg.amount()) {
             Split own = asked.applyTo(usual);
-            feeBesideRefunds =
-                    asked.fee() == Allocation.UNSET && own.fee() == usual.fee() ? feeLeft(leg) - usual.fee() : 0;
-            taxBesideRefunds =
-                    asked.tax() == Allocation.UNSET && own.tax() == usual.tax() ? taxLeft(leg) - usual.tax() : 0;
+            boolean lacksRoom = feeLeft(leg) + taxLeft(leg) > usual.amount();
+            feeBesideRefunds = lacksRoom && asked.fee() == Allocation.UNSET ? feeLeft(leg) - own.fee() : 0;
+            taxBesideRefunds = lacksRoom && asked.tax() == Allocation.UNSET ? taxLeft(leg) - own.tax() : 0;
         }
     }
 

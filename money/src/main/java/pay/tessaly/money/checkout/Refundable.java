@@ -52,7 +52,8 @@ public record Refundable(ShardHistory history) {
             return null;
         }
         Split usual = level.atLeast(FeatureLevel.V0_3)
-                ? balance.nextSplit(leg.split(), amount)
+                ? balance.nextSplit(
+                        leg.split(), amount, level.atLeast(FeatureLevel.V0_6) ? asked.tax() : Allocation.UNSET)
                 : leg.split().minus(balance.refunded).share(amount);
         balance.returnRest(leg.split(), usual, asked, level);
         return take(checkout, leg, balance, RefundShares.allocate(usual, balance.nextFunding(leg, amount), asked));

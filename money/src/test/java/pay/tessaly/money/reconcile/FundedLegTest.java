@@ -78,6 +78,9 @@ class FundedLegTest {
             chargeback 1500, allocate 0 0 1500, won 700  | chargeback 700                              | -3500 -2000 -3000 7500 1000 800 -800 0
             chargeback 2500, won 1000, allocate 0 0 1500 | chargeback 2000, won 2000                   | -3500 -2000 -3000 8200 1000 800 -1500 0
             refund r 9800 0 0 0, refund s 200            | paid r, paid s                              | 0 0 0 0 0 0 0 0
+            refund r 9800 0 0 0, refund s 200 -1 -1 1    | paid r, paid s                              | 0 0 0 1 0 0 -1 0
+            refund r 9800 0 0 0, refund s 200 200 -1 0   | paid r, paid s                              | 0 0 0 -800 800 0 0 0
+            refund r 9500 -1 0 0, refund s 250 -1 0 0    | paid r, paid s                              | -125 -50 -75 -575 25 800 0 0
             refund r 9800 0 0 0, refund s 200 0 -1 0     | paid r, paid s                              | 0 0 0 -1000 1000 0 0 0
             refund r 9800 0 0 0, refund s 200, paid s    | paid r, returned s                          | -100 -40 -60 -1600 1000 800 0 0
             refund r 2000, chargeback 2000, allocate 100 0 1900 | declined r, failed, won 2000         | 0 0 0 0 0 0 0 0

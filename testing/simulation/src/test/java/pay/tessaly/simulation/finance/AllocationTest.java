@@ -44,6 +44,31 @@ class AllocationTest {
     }
 
     @Test
+    void aChargebackMayHaveTheNameOfAChallengesStep() {
+        var shop = new TwoPayers();
+        String page = shop.call("PUT", "/v1/checkouts/c?wait=5", """
+                {'shopper':'u','currency':'USD','payment_methods':[{'gateway':'gateway-1','token':'tok_3ds'}],
+                 'three_d_secure':{'return_url':'https://shop.example/'},'legs':[{'seller':'s','amount':1000}]}""")
+                .body()
+                .at("/action/url")
+                .asString();
+        shop.gateway(1).control("POST", page.substring(page.indexOf("/challenges/")) + "/pass", "");
+        shop.time.passMs(5000);
+        shop.gateway(1).callBack("""
+                {"operation": {"id": "authenticated", "type": "chargeback", "status": "succeeded", "reference": "%s:c:c:s:1",
+                 "amount": 100, "currency": "USD", "parent": "%s"}}""".formatted(
+                        shop.world.placement().orElseThrow().clusterName(),
+                        shop.gateway(1).operations().getLast().id()));
+        shop.time.passMs(1000);
+        String fact =
+                shop.world.client().get("/v1/late-facts").at("/late_facts/0/id").asString();
+
+        assertThat(shop.call("PUT", "/v1/late-facts/" + fact + "/allocation", "{'platform_share':100}")
+                        .isSuccess())
+                .isTrue();
+    }
+
+    @Test
     void aBalanceThatIsReadAfterItsAnswerHasItsCredit() {
         var shop = new TwoPayers();
         for (int seller = 0; seller < 12; seller++) {
