@@ -12,7 +12,7 @@ paid twice, and [the wait](bugs/stored-500-after-slow-start-is-late.md) could mi
 | A closed key answers with the stored 500 | A node of 0.4, or one with another profile, already knows what that means. So the call needs no feature level |
 | Even the first replay is replaced | A replay within 10 s rests on the key's lifetime. With only the long proofs replaced, `replay-an-unclosed-key` pays twice at a gateway that drops keys |
 | All five kinds of call use it | A second void is harmless, but one rule is simpler. It also means that no second hold is ever made |
-| The profile declares it | Trying the call and falling back on a 404 would let one stray 404 weaken the proof unseen |
+| The profile declares it, or [one trial finds it for good](bugs/default-profile-promises-bounds.md) | Falling back on each 404 would let a stray one weaken the proof unseen |
 | 422 means that the adapter can't tell | Some providers complete a failed request later. The payment then waits, as at a gateway with no bounds |
 
 **What the simulation found.** Both faults were in restores, at the first run.
@@ -21,7 +21,7 @@ paid twice, and [the wait](bugs/stored-500-after-slow-start-is-late.md) could mi
   The lost cluster's are outwaited by the resume, as before.
 - *A closing is a write,* and a restored cluster sends none before its resume. Calls that a search would have settled stayed open, and reconciliation never came to rest. Now a closing that fails is followed by a look-up, which may find the operation but proves nothing. That also helps while only this call is down.
 
-**An adapter with no profile.** Nodes still assume the standard bounds for it, since adapters that were written for 0.4.0 must go on finishing their payments.
+**An adapter with no profile.** If it lacks the call, nodes still assume the standard bounds, since adapters that were written for 0.4.0 must go on finishing their payments.
 
 | Considered | Verdict |
 | --- | --- |

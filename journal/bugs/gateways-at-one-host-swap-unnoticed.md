@@ -8,6 +8,6 @@
 
 **Fix.** The address has its path. An address on record that has none, as release 0.4 wrote it, stands for any path, and is never rewritten, since nodes of 0.4 compare it too.
 
-**What stays.** A cluster that 0.4 founded has no paths on record. There a swap shows only once either gateway has a settled row. Recording the paths that the first upgraded node has would repeat [an earlier mistake](first-upgraded-node-names-the-account.md).
+A cluster that 0.4 founded has no paths on record, so there each gateway must [show one of its holds](wrong-account-passes-identity.md). Release 0.4 can't list those, so during an upgrade from it nodes ask once all have been upgraded.
 
-**Test.** `KeySafetyTest.gatewaysAtOneHostDifferByTheirPaths`, `GatewayIdentityTest.anotherPathIsAnotherAddressUnlessNoneIsOnRecord`. `andAlsoIfNoneIsOnRecord` shows what stays, and is expected to fail.
+**Test.** `KeySafetyTest.gatewaysAtOneHostDifferByTheirPaths`, and in `GatewayIdentityTest` `anotherPathIsAnotherAddressUnlessNoneIsOnRecord` and `withNoPathOnRecordAHoldTellsThemApart`.

@@ -8,4 +8,6 @@
 
 **Fix.** What has no room goes back in a `rounding_returned` entry, which is undone if a refund fails. The suite `carts` had expected the fee to be kept, and now expects it back.
 
+Two [other](last-refund-with-a-share-keeps-the-fee.md) [forms](refund-without-tax-returns-no-fee.md) were found later.
+
 **Test.** `FundedLegTest`.

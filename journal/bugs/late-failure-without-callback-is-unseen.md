@@ -14,19 +14,18 @@ The profile says whether an adapter writes these rows: `failure_rows`, which is 
 Its last line, which at first still read "Reconciled.", is "Reconciled, apart from late failures." The console says only that the totals match, and no JSON has `reconciled` without `covers_late_failures`.
 The exit status of `reconcile` doesn't change. The protocol's least feed has no such rows, so a status of 1 would last for ever with every plain adapter, and would hide the real breaks.
 
-**What stays is a limit of the gateway,** and is among the guarantees' assumptions. With an adapter that writes no such row, a lost callback still goes unseen. The only other sign is a read of that very operation, or of a capture's authorization, and the protocol sets no time after which one can't fail.
-So a rule that stops reading an operation misses a failure that comes after its last read. One that never stops needs ever more reads to find a failure in a given time: one pass over a minute of the sale is 1.5 million reads, at best.
+**Without such rows,** the only other sign is a read of that very operation. So unless they are promised, the leader that reads a gateway's feed goes over it again and again, reads each operation, and passes a decline on as its callback would (`Rereading`, `FeedSweep`).
 
-A bounded re-read would find some failures, so this is no proof that nothing can help. None was built, because none closes the bug:
+| Choice | Why |
+| --- | --- |
+| It follows the feed, and not the shards' histories, as the reading after a restore does | Rows have numbers, so a new leader can start anywhere. Nothing is saved, and splits and eviction don't matter. One reader for each gateway also makes one pace |
+| Laps over the last thousand rows, the last hundred thousand and so on take turns | A young operation is read soon, and an old one still in the end |
+| A failure row in the feed doesn't switch it off | A row for a capture says nothing of payouts |
+| It takes only turns that no call waits for, and pauses 30 s after a refusal | We first charged it to the polls' share. At a declared rate of 6, one pass over 202 operations then took over ten minutes |
 
-| Rule | It finds | It misses, or costs |
-| --- | --- | --- |
-| Read each operation once more, after a fixed time | The failures within that time | All later ones. It makes at least 25,000 reads a second in the sale, at a gateway whose limit the payments share |
-| The same, only while the gateway is idle | The same, but late | All later ones. An hour of the sale leaves 90 million reads, which take ten days at 100 a second, and the sellers are paid meanwhile |
-| Sweep the whole history at a slow pace, for ever | Each failure in the end, while the pace exceeds that of new operations | A pass grows with the history, so there is no time by which a failure is booked |
+**What is left.** A pass grows with the feed, so in a long one a failure is booked late, and its seller may have been paid. No rule bounds that time: the protocol lets any operation fail at any age, and only a read of its own checkout or payout shows it.
+Finding each within a minute takes a read of everything in each minute, which no rate limit allows for ever. Holding payouts for a pass leaves the failure that comes just after its read. So `reconcile` still doesn't vouch for late failures there.
 
-After none of them could `reconcile` vouch for the books. Each needs a saved position in every shard's history, which must survive splits and restores.
+**Cost.** Up to 50 reads a second at each gateway that doesn't promise the rows. The protocol has three more row types. Nodes of 0.3 take them for unknown rows, and a mixed cluster's feed waits at the first of them, so upgrade nodes before adapters.
 
-**Cost.** The protocol has three more row types. Nodes of 0.3 take them for unknown rows, and a mixed cluster's feed waits at the first of them, so upgrade nodes before adapters.
-
-**Test.** The simulation's `reconcile` suite, whose gateway doesn't repeat a failure's callback until it is taken. `TakenBackSaleTest` loses the callback for certain, and its `andWithoutOne`, for an adapter without such rows, is expected to fail. `CheckGatewayIT` has the check, and `LateFailureCoverTest` and the console's `health.js` the warning.
+**Test.** `TakenBackSaleTest` loses the callback, with and without the row. `RereadingTest` has each kind of operation, an old one, and the rate. `CheckGatewayIT` has the check, and `LateFailureCoverTest` and the console's `health.js` the warning.

@@ -6,7 +6,9 @@
 
 **Cause.** Those releases didn't record which feed such a row came from.
 
-**Still open.** [The mending of 0.4's rows](upgrade-forgets-gateways-bank-transfers.md) finds nothing for these. Two other ways were weighed, and not built.
-The difference from each feed's own balance is exact only while nothing is in flight. Reading each feed again up to the upgrade would be exact, if the adapter still has those rows.
+**Fix.** [The mending of 0.4's rows](upgrade-forgets-gateways-bank-transfers.md) now also collects these, and reads the feeds until it has met each (`RowOrigins`). Going by each feed's balance instead is exact only while nothing is in flight.
+A row stays at the first gateway if a retired one's feed is gone, or if an operator gave an unknown row another amount.
 
-**Test.** `GatewayFundsTest.aRowThatRelease03BookedCountsAtItsOwnGateway` is expected to fail.
+**Cost.** After such an upgrade, payouts that name no gateway get 503 until the feeds have been read that far.
+
+**Test.** `GatewayFundsTest.aRowThatRelease03BookedCountsAtItsOwnGateway` and `soDoesTheBreakOfAnOutsideRow`.

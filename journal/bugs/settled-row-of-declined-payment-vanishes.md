@@ -8,7 +8,7 @@
 
 **Fix.** From the level of 0.6, `FailureRows` notes each failure's row. If the profile promises such rows, a declined operation's row waits 10 s for one, and is then a `declined_but_settled` break. The failure's row closes it, and a callback doesn't.
 
-The case without `failure_rows` [is open](wrong-decline-passes-for-a-late-failure.md).
+The case without `failure_rows` has [a fix of its own](wrong-decline-passes-for-a-late-failure.md).
 
 **Cost.** A small record for each failure's row, and a commit where its callback had come first. A decline from before the upgrade isn't checked, since its failure's row may have passed unnoted.
 

@@ -12,6 +12,8 @@ The same mistake left out refunds and payouts that were still queued or had only
 A note also said that every copy was rejected when a later one had just succeeded, and that outcome wasn't committed yet. A call whose operation has shown gets no note now. That was read in the code, and has no test.
 
 After a crash, or an answer that takes longer than the stop, the copy is one that went unanswered. No rejection fails such a refund, since the copy may still run.
+Where the adapter closes keys, which nodes [find out by themselves](default-profile-promises-bounds.md), that copy is barred and the refund fails (`FoundClosingTest`).
+Elsewhere it must wait. A request that is held up while a bad deploy rejects its repeats gives the same answers for any length of time, and would pay after the refund had read `failed`.
 
 **Cost.** A stop can take up to 5 s longer while the gateway is slow to answer refunds or payouts. The notes need level `V0_4`.
 

@@ -17,7 +17,9 @@ That operation has no row, and no read shows it before S + 30 s. Money is to mov
 | Send nothing, and take a new key 34 s after the crash | A request that is held up for over 30 s would pay twice |
 | Count from a saved time, such as when the call opened | That bounds only the copies from before the crash. The new leader's own may be the one that ran |
 | Have the 500 name its key and its age | It would tell the two runs apart, and end this for adapters that did so. Closing the key changes the protocol as much, and needs no wait at all, so that was built in its place |
-| Find out without a profile whether the adapter closes keys | It helps only an adapter that has the call and doesn't declare it. One written for 0.4 or earlier answers 404, and is where it was |
+| Find out without a profile whether the adapter closes keys | [Built](default-profile-promises-bounds.md). One written for 0.4 or earlier answers 404, and is where it was |
 | Ask whether the key is used, by sending a bad body | An unused key rejects that too |
+| Ask that with a good body that has one more label. A 422 shows that an earlier leader's copy stored the 500 | That copy may have run 30 s after it was sent, which is within its bound. A search that lags 30 s then shows it after 60 s. So no question ends a call that was sent just before the crash in time |
+| Wait 18 s in place of 34 if the call is inherited | **Built, and taken out.** The open test passes, and `oneThatWasHeldUpAndStaysPendingBehindALaggingSearchIsMadeOnce` pays twice |
 
 **Test.** `GivenUpCallsTest.aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime` is expected to fail. The test of that name in `ClosedKeysTest` passes, 10 s after the nodes start.

@@ -15,11 +15,12 @@ So R is now the read that is sent at the deadline, which was made anyway. It mis
 
 | Considered | Verdict |
 | --- | --- |
-| Refuse 3-D Secure orders unless the profile promises `passed_at` | It breaks adapters that work today |
-| Count whatever the last read shows, however late it is answered | After an outage that charges a shopper who came minutes late |
+| Refuse 3-D Secure orders unless the profile promises `passed_at` | It breaks adapters that work today. Refusing only after an undated pass has been seen loses every later shopper's order, where the bug loses a few |
+| Wait | An undated pass reads the same for ever, so the checkout would never end |
+| Count whatever the last read shows, however late it is answered | **Built, and taken out.** The open test passes, and `anUndatedPassThatIsOverASecondLateIsNeverCharged` fails |
 | More reads before the deadline | They shorten the gap, and can't close it |
 
-**What has no fix.** If that read takes over a second, an undated pass since the last answered read looks just like one that came over a second late. Neither counts. This is [an assumption](../../docs/concepts/guarantees.md#what-they-assume), and `check-gateway` says whether passes are dated.
+**What has no fix.** If that read takes over a second, an undated pass since the last answered read looks just like one that came over a second late. Neither counts. The protocol demands `passed_at`, and `check-gateway` says whether passes are dated.
 A failure in the last second reads `timed_out`, since failures have no time.
 
 **Cost.** Two more reads and commits for a shopper who walks away. A checkout stays `requires_action` for as long as its reads get no answer; its shop can cancel it.

@@ -6,7 +6,7 @@
 
 **Cause.** A replay trusted any empty search, and the margin of a saved proof rests on the time of day.
 
-**Fix.** **Fixed for an adapter that [closes keys](../closed-keys.md), and partly for others.** With that call, no key that may have run is sent again, and no search is proof.
+**Fix.** **Fixed for an adapter that [closes keys](../closed-keys.md), and partly for others.** With that call, no key that may have run is sent again, and no search is proof. Nodes without a profile [find the call by themselves](default-profile-promises-bounds.md).
 
 For other adapters, both go through [the second witness](new-leader-trusts-lagging-search.md). A refund or payout is replayed only within 10 s of a moment at which the feed lacked it, and only once the search shows the leader's canaries.
 So whatever has succeeded is found, however far the search lags and wherever the clocks are, as long as keys last 20 s.
@@ -19,8 +19,10 @@ At A the payment must end, so at some time T the node sends it again, or fails i
 | --- | --- |
 | Wait longer before a replay | It moves T. For both margins to hold at once, a replay would wait until 30 s after the last copy. One that then meets a stored 500 needs 34 s more, so a gateway that keeps its word would miss the minute |
 | Make a harmless operation, and wait until the search shows it | It catches a search that lags evenly, at a gateway that is idle. It doesn't catch B, and it puts operations on the account that nobody asked for. Not built |
+| Wait: never repeat a refund or payout that may have run, nor give it a new key | **Built, and taken out.** The test below passes. But one lost request at a gateway that keeps its word then leaves a payment open for good: 2 of 20 seeds of `faults` and 8 cases of `AbsenceTest` never ended |
+| Refuse refunds and payouts at such an adapter | The call is optional, so adapters that follow the manual would pay nobody |
 
-The second operation shows as a break. It is [an assumption](../../docs/concepts/guarantees.md#what-they-assume) about the gateway, which `check-gateway` reports as `limited`. A gateway that can do this should be declared with the true lifetime of its keys, and with `promises_bounds` false, which rules the new key out.
+So it stays **open** for an adapter without the call. The second operation shows as a break. A gateway that can do this should be declared with the true lifetime of its keys, and with `promises_bounds` false, which rules the new key out.
 
 **Cost.** That of the second witness.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Such a feed looks the same after a success that failed late, so the row and the decline cancel out.
 
-**Fix.** None yet, and none was tried. A read of the operation by its id would show whether the gateway still calls it declined. `Matching.report` could wait for one where it now waits for the failure's row.
+**Fix.** Before they cancel out, the operation is read by its id (`SettledDeclines`). Unless the gateway still calls it declined, the row is a `declined_but_settled` break. An adapter that also misreports that read gives the very answers of a late failure.
 
-**Cost.** Money that moved stays unbooked.
+**Cost.** One read for each such row. Reconciliation doesn't reach the present while that read goes unanswered.
 
-**Test.** `ForeignRowsTest.aWrongDeclineIsABreakWithoutFailureRowsToo`, which is expected to fail.
+**Test.** `ForeignRowsTest.aWrongDeclineIsABreakWithoutFailureRowsToo`.

@@ -98,9 +98,10 @@ class CheckGatewayIT {
                             new CheckGatewayCommand(), urlOf(gateway).toString(), "--token=tok_visa", "--watch=1")
                     .run(ENVIRONMENT::get);
 
-            assertThat(List.of("disputes", "profile", "closes_keys", "failures"))
+            assertThat(List.of("disputes", "profile", "failures"))
                     .extracting(name -> findings.get(name).verdict())
                     .containsOnly(Finding.Verdict.LIMITED);
+            assertThat(findings.get("closes_keys").verdict()).isEqualTo(Finding.Verdict.PASSED);
             assertThat(findings.values()).extracting(Finding::verdict).doesNotContain(Finding.Verdict.FAILED);
         }
     }

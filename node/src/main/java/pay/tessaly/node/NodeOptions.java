@@ -129,7 +129,7 @@ final class NodeOptions {
             split = ",",
             paramLabel = "NAME",
             description =
-                    "Take a gateway's account for the cluster's, though it no longer shows the books' last capture. /readyz gives the NAME.")
+                    "Take a gateway's account for the cluster's, though it no longer shows one of the books' operations. /readyz gives the NAME.")
     List<String> confirmedGateways = new ArrayList<>();
 
     @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")

@@ -148,7 +148,9 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         if (status == 0 || status == 401) {
             throw new CommandFailure(url + (status == 0 ? " doesn't answer" : " refuses TPAY_GATEWAY_KEY"));
         }
-        return adapter;
+        return declared.profile() != null
+                ? adapter
+                : new Adapter(adapter.endpoint(), key, ClosingCheck.foundAt(adapter), TIMEOUT_MS);
     }
 
     private Map<String, Supplier<Finding>> checks(Adapter adapter) {

@@ -2,11 +2,10 @@ package pay.tessaly.cli.adapter;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.HttpGateway;
-import pay.tessaly.engine.json.Json;
-import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import tools.jackson.databind.JsonNode;
@@ -19,10 +18,26 @@ import tools.jackson.databind.JsonNode;
  */
 record ClosingCheck(Adapter adapter, Sandbox sandbox, long watchMs) {
     private static final int RACES = 4;
+    private static final int TRIALS = 3;
+    private static final String TRIAL_KEY = "check:a:::1";
+
+    /** What nodes without a profile go by, once they have tried the call out. */
+    static GatewayProfile foundAt(Adapter adapter) {
+        Response answer = Response.NO_ANSWER;
+        for (int tries = 0; tries < TRIALS && Adapter.saysNothing(answer); tries++) {
+            answer = adapter.exchange(closing(adapter, TRIAL_KEY, TRIAL_KEY));
+        }
+        return GatewayProfile.STANDARD.with(
+                answer.status() == 200 ? Set.of(GatewayProfile.Feature.CLOSES_KEYS) : Set.of());
+    }
+
+    private static Request closing(Adapter adapter, String key, String reference) {
+        return HttpGateway.closing(key, reference, "Bearer " + adapter.key());
+    }
 
     Finding run() {
         if (!adapter.profile().has(GatewayProfile.Feature.CLOSES_KEYS)) {
-            return Finding.limited("the profile doesn't offer it, so a payment in doubt "
+            return Finding.limited("it isn't offered, so a payment in doubt "
                     + (adapter.profile().promisesBounds()
                             ? "waits, and can be made twice if the search lags while keys are dropped"
                             : "may need an operator"));
@@ -79,12 +94,7 @@ record ClosingCheck(Adapter adapter, Sandbox sandbox, long watchMs) {
 
     /** An adapter that can't tell yet is asked again. */
     private List<JsonNode> close(Order order) {
-        Request request = new Request(
-                "POST",
-                HttpGateway.CLOSE_PATH,
-                Headers.of("authorization", "Bearer " + adapter.key(), "content-type", "application/json"),
-                Json.object(json -> json.writeStringProperty("key", order.key())
-                        .writeStringProperty("reference", order.reference())));
+        Request request = closing(adapter, order.key(), order.reference());
         Response answer = Adapter.eventually(
                 "an answer to POST " + HttpGateway.CLOSE_PATH,
                 () -> Optional.of(adapter.exchange(request))

@@ -260,7 +260,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         if (!report.path("covers_late_failures").asBoolean()) {
             OUT.println(
                     "Late failures are NOT covered: the gateway's profile doesn't promise failure_rows, so an operation"
-                            + " that failed after it had succeeded is still in the books if its callback was lost.");
+                            + " that failed after it had succeeded stays in the books until it is read again, if its callback was lost.");
         }
         if (!report.path("current").asBoolean()) {
             OUT.println("Reconciliation didn't reach the present within " + waitSeconds + " s.");

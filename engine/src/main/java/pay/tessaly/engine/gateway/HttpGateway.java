@@ -264,7 +264,7 @@ public final class HttpGateway implements Gateway {
     @Override
     public void tryClosing(Consumer<Boolean> then) {
         String key = references.reference(new OperationRef(OperationRef.Kind.AUTHORIZATION, "", "", 1));
-        endpoint.send(closing(key, key), TRIAL_TIMEOUT_MS, answer -> {
+        endpoint.send(closing(key, key, authorization), TRIAL_TIMEOUT_MS, answer -> {
             switch (answer.status()) {
                 case 200 -> {
                     if (HttpAnswers.closes(answer.body(), key)) {
@@ -277,7 +277,7 @@ public final class HttpGateway implements Gateway {
         });
     }
 
-    private Request closing(String key, String reference) {
+    public static Request closing(String key, String reference, String authorization) {
         return new Request(
                 "POST",
                 CLOSE_PATH,
@@ -292,7 +292,7 @@ public final class HttpGateway implements Gateway {
         List<String> succeeded = new ArrayList<>();
         exchange(
                 call.ref(),
-                closing(key, reference),
+                closing(key, reference, authorization),
                 body -> HttpAnswers.closes(body, key) ? pickAll(call, body, succeeded) : GatewayResult.Nothing.MISMATCH,
                 found -> then.accept(found, succeeded));
     }

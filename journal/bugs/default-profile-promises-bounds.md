@@ -1,0 +1,15 @@
+# default-profile-promises-bounds
+
+**Found by** a model's reading of this project's manual.
+
+**How it showed.** Nodes without a profile relied on time bounds even at an adapter that closes keys. A payout whose request was held up for 100 s, while keys lasted 20 s, was paid twice.
+
+**Cause.** Only the profile could switch the call on.
+
+**Fix.** Such nodes close a key that no payment can have (`ClosingTrial`). A yes is kept in the cluster's settings for that address, so neither a stray 404 nor a start in an outage weakens the proof. A profile overrides it. `check-gateway` makes the same trial.
+
+An adapter without the call is still taken to keep the protocol's bounds. [Waiting instead](two-broken-bounds-pay-twice.md) was built, and left payments open for good.
+
+**Cost.** That of [closing keys](../closed-keys.md), and one request at each start and every ten minutes where the call is missing. If an adapter loses the call, payments in doubt wait until it is back or a profile is given.
+
+**Test.** `FoundClosingTest`, and the suites `found-closing-faults` and `found-closing-upgrade`.
