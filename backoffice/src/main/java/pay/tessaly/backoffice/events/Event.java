@@ -73,7 +73,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
      */
     public View view(Function<Event, View> views, Map<String, String> clusterSettings) {
         View view = views.apply(this);
-        if (kind != Stored.LATE_FACT) {
+        if (kind != Stored.LATE_FACT || key.endsWith(LateFact.TWIN)) {
             return view;
         }
         LateFact fact = LateFact.read(new Decoder(value));

@@ -418,9 +418,7 @@ final class Matching {
         int gateway = keys.gatewayOf(straggler.row);
         ShardHistory.Item record = fact.type().isStandalone()
                 ? LateFact.find(history, fact, gateway, books.level())
-                : fact.type().isUnknown()
-                        ? null
-                        : LateFact.find(history, OperationName.of(ref, fact.id()), books.shard());
+                : fact.type().isUnknown() ? null : LateFact.find(history, fact, ref, books.shard());
         if (record != null) {
             return reportOnceScanned(straggler, ref, record);
         }

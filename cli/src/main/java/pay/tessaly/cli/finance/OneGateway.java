@@ -1,20 +1,28 @@
 package pay.tessaly.cli.finance;
 
+import static pay.tessaly.cli.remote.Remote.fields;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.HashRange;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Remote;
+import pay.tessaly.cli.settlement.ClearingPosting;
 import tools.jackson.databind.JsonNode;
 
-/** Picks one gateway's entries, breaks and late facts, or all of them. What names no gateway may be any one's. */
+/** Picks one gateway's entries, breaks and late facts, or all of them. What names no gateway may be any one's, unless its late fact does. */
 final class OneGateway {
     private final String name;
 
     /** A break's entries go by their break, which is read first. */
     private final Set<String> othersBreaks = new HashSet<>();
+
+    /** How many of its fees and bank transfers with these terms have yet to meet their entries. Null with one gateway. */
+    private @Nullable Long2IntOpenHashMap standalone;
 
     private OneGateway(String name) {
         this.name = name;
@@ -36,7 +44,47 @@ final class OneGateway {
         if (place < 0 || place >= names.size()) {
             throw new CommandFailure("no gateway is called " + given + "; the cluster has " + String.join(", ", names));
         }
-        return new OneGateway(names.get(place));
+        var own = new OneGateway(names.get(place));
+        if (names.size() > 1) {
+            own.readStandaloneFacts(remote);
+        }
+        return own;
+    }
+
+    private void readStandaloneFacts(Remote remote) throws InterruptedException {
+        var counts = new Long2IntOpenHashMap();
+        remote.pages(
+                "/v1/late-facts",
+                fields(),
+                page -> page.json()
+                        .path("late_facts")
+                        .valueStream()
+                        .filter(fact -> ClearingPosting.isStandalone(fact) && has(fact))
+                        .forEach(fact ->
+                                counts.addTo(termsOf(fact, fact.path("amount").asLong()), 1)));
+        standalone = counts;
+    }
+
+    private static long termsOf(JsonNode item, long amount) {
+        return HashRange.hash(item.path("gateway_operation").asString("")
+                + ' '
+                + item.path("currency").asString()
+                + Math.abs(amount));
+    }
+
+    /** Such an entry from before 0.5 names no gateway. */
+    private boolean lacksOwnFact(JsonNode entry) {
+        JsonNode posting = entry.at("/postings/0");
+        return standalone != null
+                && !posting.isMissingNode()
+                && ClearingPosting.isStandalone(entry)
+                && standalone.addTo(
+                                termsOf(
+                                        entry,
+                                        posting.path("debit").asLong()
+                                                + posting.path("credit").asLong()),
+                                -1)
+                        <= 0;
     }
 
     boolean has(JsonNode item) {
@@ -44,7 +92,7 @@ final class OneGateway {
             return true;
         }
         JsonNode named = item.path(item.has("gateway_name") ? "gateway_name" : "gateway");
-        boolean isOwn = !named.isString() || named.asString().equals(name);
+        boolean isOwn = named.isString() ? named.asString().equals(name) : !lacksOwnFact(item);
         if (!isOwn && item.has("gateway_name")) {
             othersBreaks.add(item.path("id").asString());
         }

@@ -48,6 +48,11 @@ public record ClearingPosting(String operation, String owner, String type, Strin
         };
     }
 
+    /** Whether an entry or late fact is a fee or a bank transfer. */
+    public static boolean isStandalone(JsonNode item) {
+        return ownerIn(item).startsWith("#");
+    }
+
     boolean isStandalone() {
         return owner.startsWith("#");
     }

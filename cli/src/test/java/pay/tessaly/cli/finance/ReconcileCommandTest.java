@@ -57,6 +57,27 @@ class ReconcileCommandTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"a, 0", "b, 1"})
+    void aFeeFromBefore05IsDueOnlyInItsOwnGatewaysFile(String gateway, int differences)
+            throws IOException, InterruptedException {
+        String entry = SALE.replace("sale", "gateway_fee").formatted("op", "2027-03-10");
+        try (StubNode node = new StubNode(exchange -> {
+                    List<String> query = List.of(
+                            String.valueOf(exchange.getRequestURI().getQuery()).split("&", -1));
+                    StubNode.answer(exchange, 200, """
+                            {"feeds": [{"gateway": "a"}, {"gateway": "b"}], "entries": [%s], "next": "end", "more": false, "late_facts": [
+                             {"type": "fee", "gateway": "b", "gateway_operation": "op", "currency": "USD", "amount": 100}]}""".formatted(
+                                    query.contains("part=0") && !query.contains("after=end") ? entry : ""));
+                });
+                Spool spool = new Spool(0)) {
+            assertThat(CommandLine.populateCommand(new ReconcileCommand(), "--gateway", gateway)
+                            .compare(spool, new Remote(new Connection(List.of(node.url()), "key", Retries.DEFAULT)))
+                            .path("differences"))
+                    .hasSize(differences);
+        }
+    }
+
     /** The row's break was resolved in April. */
     @ParameterizedTest
     @CsvSource({

@@ -1,5 +1,6 @@
 package pay.tessaly.money.reconcile;
 
+import java.util.EnumSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -9,8 +10,10 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.Funding;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OneStepSaga;
 import pay.tessaly.money.saga.OperationName;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.SagaStateMachine;
 
 /**
@@ -40,6 +43,9 @@ public record LateFact(
     private static final int RETURNED_PAYOUT = 1;
 
     private static final int FUNDING = 2;
+
+    /** A chargeback and its win may have one id. This then ends the key of the one that is booked second. */
+    public static final String TWIN = "#twin";
 
     /**
      * The history's key, which is also its event's. An id is unique only at its own gateway, so from V0_4 the key also has the
@@ -94,6 +100,36 @@ public record LateFact(
                         || (ofOwner != null && read(ofOwner.value().fork()).isOfPayout(fact, shard))
                 ? ofOwner
                 : history.find(key(stored));
+    }
+
+    /** Likewise, where the fact's type is known. */
+    public static ShardHistory.@Nullable Item find(
+            ShardHistory history, Movement fact, @Nullable OperationRef parent, SagaStateMachine shard) {
+        OperationName name = OperationName.of(parent, fact.id());
+        ShardHistory.Item first = find(history, name, shard);
+        return isTwin(fact, first, shard.level()) ? history.find(key(name) + TWIN) : first;
+    }
+
+    /** The key under which it is first booked. */
+    String newKey(int gateway, ShardHistory history, SagaStateMachine shard) {
+        boolean isSecond =
+                !booked.checkout().isEmpty() && isTwin(booked.movement(), find(history, name(), shard), shard.level());
+        return key(gateway, shard.level()) + (isSecond ? TWIN : "");
+    }
+
+    private static boolean isTwin(Movement fact, ShardHistory.@Nullable Item first, FeatureLevel level) {
+        return first != null
+                && level.atLeast(FeatureLevel.V0_6)
+                && EnumSet.of(fact.type(), read(first.value().fork()).booked.type())
+                        .equals(EnumSet.of(Movement.Type.CHARGEBACK, Movement.Type.CHARGEBACK_REVERSAL));
+    }
+
+    /** The record of a fee or bank transfer that release 0.4 booked has its gateway only in its key. */
+    static LateFact listedAs(ShardHistory.Item record, FeatureLevel level) {
+        LateFact fact = read(record.value());
+        return level.atLeast(FeatureLevel.V0_6) && record.key().startsWith("!late#")
+                ? fact.at(GatewayNumber.of(gatewayIn(record.key()) + 1))
+                : fact;
     }
 
     /** A return from before V0_5 names no payout, but is of the one gateway that paid its seller then. */
@@ -173,5 +209,10 @@ public record LateFact(
 
     LateFact with(Funding shares) {
         return new LateFact(shard, series, number, booked, bookedAtMs, transfer, isSilent, shares);
+    }
+
+    private LateFact at(GatewayNumber gateway) {
+        var placed = new Booked(booked.movement(), "", "", gateway);
+        return new LateFact(shard, series, number, placed, bookedAtMs, transfer, isSilent, funding);
     }
 }

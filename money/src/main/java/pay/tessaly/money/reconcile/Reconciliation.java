@@ -254,7 +254,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         long excess = books.book(fact, parent, nowMs);
         Funding after = books.returnedToSources(parent);
         Funding funding = after.beyond(before).plus(before.beyond(after));
-        ShardHistory.Item listed = LateFact.find(history, OperationName.of(parent, fact.id()), books.shard());
+        ShardHistory.Item listed = LateFact.find(history, fact, parent, books.shard());
         boolean mayWait = fact.type().isFailure() && failures.awaitsEndOfSaga(parent);
         if (listed == null) {
             record(fact, parent, seller, books.gatewayOf(parent), mayWait, funding, nowMs);
@@ -391,13 +391,13 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
 
     boolean isNew(Movement fact, OperationRef parent) {
         return books.level().atLeast(fact.type().since())
-                && LateFact.find(history, OperationName.of(parent, fact.id()), books.shard()) == null;
+                && LateFact.find(history, fact, parent, books.shard()) == null;
     }
 
     private void record(Booked fact, int gateway, String transfer, boolean isSilent, Funding funding, long nowMs) {
         lateFacts++;
         var listed = new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent, funding);
-        long position = history.append(Stored.LATE_FACT, listed.key(gateway, books.level()), listed);
+        long position = history.append(Stored.LATE_FACT, listed.newKey(gateway, history, books.shard()), listed);
         history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }
 
@@ -462,7 +462,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
 
     private List<LateFact> lateFacts(IntStream numbers, int limit) {
         return numbers.limit(limit)
-                .mapToObj(number -> LateFact.read(lateFact(number).value()))
+                .mapToObj(number -> LateFact.listedAs(lateFact(number), books.level()))
                 .toList();
     }
 

@@ -235,5 +235,7 @@ class GatewayFundsTest {
             shop.restartAll();
             assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(500L, 6975L);
         }
+        assertThat(shop.world.client().get("/v1/late-facts").findValuesAsString("gateway"))
+                .containsExactlyInAnyOrder("gateway-1", "gateway-2", "gateway-2", "gateway-2");
     }
 }

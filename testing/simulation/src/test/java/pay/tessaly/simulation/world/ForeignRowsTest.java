@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import tools.jackson.databind.JsonNode;
@@ -81,6 +82,26 @@ class ForeignRowsTest extends DoubtWorld {
         addRow(row.formatted("_failure"), row.formatted("_failure"), row.formatted(""));
 
         assertBooks(1600, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"chargeback, chargeback_reversal", "chargeback_reversal, chargeback"})
+    void aDisputeAndItsWinMayShareTheirId(String first, String second) {
+        String[] capture =
+                world.gateway().settlements().lines().toList().getLast().split(",", -1);
+        String row = "dispute,%%s,%s,%s,USD,100,t".formatted(capture[3], capture[1]);
+
+        addRow(row.formatted(first), row.formatted(second));
+
+        assertBooks(1500, 0);
+        assertThat(world.client()
+                        .get("/v1/events")
+                        .path("events")
+                        .valueStream()
+                        .filter(event -> event.path("type").asString().startsWith("chargeback."))
+                        .map(event -> event.path("id")))
+                .hasSize(3)
+                .doesNotHaveDuplicates();
     }
 
     private void settleADeclinedPayout() {
