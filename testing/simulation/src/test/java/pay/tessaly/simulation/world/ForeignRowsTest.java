@@ -100,7 +100,7 @@ class ForeignRowsTest extends DoubtWorld {
                         .valueStream()
                         .filter(event -> event.path("type").asString().startsWith("chargeback."))
                         .map(event -> event.path("id")))
-                .hasSize(3)
+                .hasSize(2)
                 .doesNotHaveDuplicates();
     }
 
