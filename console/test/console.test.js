@@ -10,6 +10,7 @@ import { failureTests } from "./failures.js";
 import { assertCountsAreUnknown, healthTests } from "./health.js";
 import { onCallTests } from "./on-call.js";
 import { statementTests } from "./statements.js";
+import { remainderTests } from "./remainders.js";
 import { sumTests } from "./sums.js";
 import { trueWordsTests } from "./true-words.js";
 
@@ -158,6 +159,7 @@ exactlyOnceTests();
 trueWordsTests();
 sumTests();
 statementTests();
+remainderTests();
 failureTests();
 onCallTests();
 
@@ -203,6 +205,19 @@ test("a support key finds an order by its shopper, and gives back all of it", as
   await page.getByRole("row").filter({ hasText: "never came" }).filter({ hasText: "desk" }).waitFor();
   assert.equal(await page.getByText("tok_hidden").count(), 0);
   assert.equal(await page.getByRole("link", { name: "Ledger" }).count(), 0);
+  assert.equal(await page.getByRole("link", { name: /^Shard/ }).count(), 0);
+});
+
+test("a support key is led to another node, and is told when it was revoked", async () => {
+  await page.route("**/timeline", (route) => route.abort());
+  await page.getByRole("button", { name: "Go on at n2" }).waitFor();
+  await page.unroute("**/timeline");
+  const revoked = await api("POST", "/v1/keys", { name: "gone", scope: "support" });
+  await api("DELETE", "/v1/keys/gone");
+  await press("Sign out");
+  await signIn(revoked.key);
+  await see("This key was revoked");
+  await signIn(key);
 });
 
 test("the map stays when two of three nodes are dead, and when the third falls silent", async () => {

@@ -53,8 +53,12 @@ export function exactlyOnceTests() {
       await closed();
       assert.equal(await payable(noun), 700);
 
-      await send(opener, "8");
-      await page.getByRole("dialog").getByText("only $7.00 is left").waitFor();
+      await press(opener);
+      await page.getByLabel("Amount in USD").fill("7");
+      const terms = noun === "refund" ? { seller: noun } : { currency: "USD" };
+      await api("PUT", `/v1/${place}/${noun}/${noun}s/meanwhile?wait=60`, { ...terms, amount: 100 });
+      await agree();
+      await page.getByRole("dialog").getByText("Nothing was paid: only $6.00 is left").waitFor();
       await press("Close");
     });
 
@@ -75,6 +79,42 @@ export function exactlyOnceTests() {
       await send(opener, "1");
       await closed();
       assert.equal(await payable(id), 300);
+    });
+
+    test(`a ${noun} that a recovery books while the dialog is open is shown before another is made`, async () => {
+      const id = `${noun}-recovered`;
+      await sell(id);
+      await visit(`${place}/${id}`);
+      await page.route(writes, (route) => route.fulfill({ status: 503, json: { detail: "it waits for promote" } }), {
+        times: 1,
+      });
+      await send(opener, "3");
+      await see("It waits for promote");
+      const terms = noun === "refund" ? { seller: id } : { currency: "USD" };
+      await api("PUT", `/v1/${place}/${id}/${noun}s/console-0a1b2c3d-1?wait=60`, { ...terms, amount: 300 });
+      await agree();
+      await see(`An earlier ${noun} of $3.00 was made`);
+      await see("Nothing was sent");
+      await press("Close");
+      assert.equal(await payable(id), 700);
+    });
+
+    test(`a ${noun} that a restore has lost is shown before another is made`, async () => {
+      const id = `${noun}-lost`;
+      await sell(id);
+      await visit(`${place}/${id}`);
+      const session = await api("GET", "/v1/session");
+      await page.route("**/v1/session", (route) => route.fulfill({ json: { ...session, history: "0a1b2c3d" } }));
+      await page.route(writes, (route) => route.abort(), { times: 1 });
+      await send(opener, "3");
+      await see(`This ${noun} may have gone through`);
+      await page.unroute("**/v1/session");
+      await page.reload();
+      await send(opener, "3");
+      await see(`An earlier ${noun} of $3.00 isn't in the restored books`);
+      await see("Nothing was sent");
+      await press("Close");
+      assert.equal(await payable(id), 1000);
     });
 
     test(`after a reload, a lost ${noun} is shown, and another is made only if the user says so`, async () => {
@@ -305,10 +345,13 @@ export function exactlyOnceTests() {
   });
 
   test("a lost refund that failed is said to have failed, and the corrected one is made", async () => {
-    await sell("too-much");
+    await sell("too-much", { legs: [{ seller: "too-much", amount: 5000 }] });
     await visit("checkouts/too-much");
     await loseAnswer(/refunds\/console-.*wait/);
-    await send("Refund", "50");
+    await press("Refund");
+    await page.getByLabel("Amount in USD").fill("50");
+    await api("PUT", "/v1/checkouts/too-much/refunds/meanwhile?wait=60", { seller: "too-much", amount: 4000 });
+    await agree();
     await see("This refund may have gone through");
     await page.getByLabel("Amount in USD").fill("5");
     await agree();

@@ -46,12 +46,15 @@ export function failureTests() {
     ])) {
       await visit(`${place}/unseen`);
       await press(opener);
-      await page.getByLabel(label).fill("50");
+      await page.getByLabel(label).fill(opener === "Refund" ? "10" : "50");
       const heldUp = holdUp(/payout-holds\/hold-|console-.*wait/);
       await agree();
       const write = await heldUp;
       await press("Close");
       await open("Ledger");
+      if (opener === "Refund") {
+        await api("PUT", "/v1/checkouts/unseen/refunds/meanwhile?wait=60", { seller: "unseen", amount: 1 });
+      }
       await (label === "Reason" ? write.abort() : write.continue());
     }
     await page.locator(".toast.failed").nth(2).waitFor();

@@ -13,6 +13,7 @@ shows unknown as unknown. Audit has a column for each filter, and says that a pa
 
 **Cost.** Three more reads for each chargeback on a page.
 
-**Still open,** with no test. A run's totals ignore returns and failed parts. A single payout gets no warning that it overdraws its gateway. Forms accept more than there is to refund or capture. A support key gets no link to another node.
+**Later fixes.** A run's page says what came back, and that its paid sum is before returns. A payout's dialog warns of what
+the gateway lacks. Review refuses more than there is to refund, capture or take over. A support key is led to another node.
 
-**Test.** `console/test/statements.js`.
+**Test.** `console/test/statements.js`, `remainders.js` and `console.test.js`.

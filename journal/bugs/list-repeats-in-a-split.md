@@ -6,6 +6,12 @@
 
 **Cause.** The cursor's places are the parent's, so the child is read from its top.
 
-**Open.** No fix was tried. The child would have to translate the parent's place.
+**Fix.** The cursor remembers how far the search had got in each shard that has split since. That shard still has the old
+records, so it is asked which of its heirs' hits it had shown. Translating the place into the child's history was
+rejected, since it walks the whole map of copied positions for each page.
 
-**Test.** `OpenAnswersTest.aSearchThatIsPagedAcrossASplitRepeatsNothing` is expected to fail.
+A search by a gateway's id finds one checkout as a rule, and keeps no such memory.
+
+**Cost.** Such a page takes one more read for each forebear, and its cursor is longer.
+
+**Test.** `PagedSearchTest.andThoseThatSplitsMoveBetweenPages`.

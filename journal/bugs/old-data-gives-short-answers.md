@@ -6,7 +6,13 @@
 
 **Cause.** Those releases stored neither an index of payouts nor acts.
 
-**Open.** Acts that were never stored can't be listed. The payouts could be indexed by one pass over each ledger's
-history, which wasn't tried.
+**Fix.** Once all nodes run 0.6, each ledger shard indexes its old payouts and returns, in one pass over its history
+(`OldPayouts`). Until that is over, a search that finds nothing gets 503. We first meant to start the pass when the level
+rises, but that code also runs whenever a checkpoint is loaded, where it must write nothing.
 
-**Test.** `OpenAnswersTest.aPayoutFromBeforeTheUpgradeIsFound` is expected to fail.
+**Open** for the audit log, where no fix exists. Those releases didn't store who canceled a checkout or changed a setting.
+Refusing to list such a period would bring no act back.
+
+**Cost.** One read of each ledger's old history, in small steps that yield to payments.
+
+**Test.** `OldPayoutsTest`. Its `soIsWhoPausedPayouts` is expected to fail.

@@ -14,7 +14,7 @@ The first try gave the event when the failure was posted. That was still too soo
 **A split** used to [announce the waiting failures that it gave away](split-in-restore-repeats-failure-events.md). From the level of 0.5 the parent hands them to the child, which announces them at the resume.
 We first tried refusing the split until the resume. The recovery then never got there, since it waits for a child that is filling, and a backup can be taken in the middle of a split.
 
-**What is left.** A request that is sent again only after the resume still has its events after its failure's. A lost chargeback's event isn't held back, and can come before its checkout's, as it can in a live cluster.
+**What is left.** A request that is sent again only after the resume still has its events after its failure's.
 
 **Cost.** Those events wait for the resume. Afterwards, in a shard that was once restored, the event of a failure whose saga is open or unknown waits until the failure has been told.
 

@@ -1,15 +1,16 @@
 // Everything that moves money.
 
 /** @import { Field } from "./dialog.js" */
-/** @import { Amount, Checkout, Leg, Refund, Run, Tally, Transfer } from "./types.js" */
-import { minorUnits, spelledOut } from "./amounts.js";
+/** @import { Amount, Checkout, Leg, Refund, Run, Tally, Transfer, TrialBalance } from "./types.js" */
+import { atMost, minorUnits, spelledOut } from "./amounts.js";
 import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
+import { h } from "./dom.js";
 import { money, plural, words } from "./format.js";
 import { readHolds } from "./holds.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
-import { isCaptured, leftOf, refundableOf } from "./refunded.js";
+import { isCaptured, leftOf, refundableOf, withLateFailures } from "./refunded.js";
 import { division, nameOf, shareFields, sharesIn } from "./shares.js";
 import { followed } from "./toasts.js";
 
@@ -45,7 +46,10 @@ const outcome = (subject, { list }, sent, why) =>
   });
 
 /** @type {(id: string) => Promise<Checkout>} */
-const readCheckout = (id) => get(url`/v1/checkouts/${id}`);
+const readCheckout = async (id) => withLateFailures(await get(url`/v1/checkouts/${id}/timeline`));
+
+/** @type {(legs: Leg[], seller: string) => number} */
+const leftAt = (legs, seller) => leftOf(/** @type {Leg} */ (legs.find((leg) => nameOf(leg) === seller)));
 
 /** Only the checkout's list of refunds says so. @type {(saved: Transfer, listed: Refund[]) => boolean} */
 const hasFailedLate = (saved, listed) => listed.some((each) => each.id === saved.id && each.failed_late);
@@ -70,7 +74,7 @@ export function refund({ id, legs, currency }, refunds) {
       lead: "The fee and the tax go back in proportion, unless you give them. A refund can't be undone.",
       fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), ...shareFields(), reasonField()],
       effect: (field) => ({
-        sum: spelledOut(amountIn(field), currency),
+        sum: spelledOut(atMost(amountIn(field), leftAt(legs, field("seller")), currency), currency),
         text:
           (division(
             legs.filter((leg) => nameOf(leg) === field("seller")).map((leg) => leg.capture ?? leg),
@@ -82,8 +86,7 @@ export function refund({ id, legs, currency }, refunds) {
     },
     async (field) => {
       const [seller, amount] = [field("seller"), amountIn(field)];
-      const left = async () =>
-        leftOf(/** @type {Leg} */ ((await readCheckout(id)).legs.find((leg) => nameOf(leg) === seller)));
+      const left = async () => leftAt((await readCheckout(id)).legs, seller);
       const sent = await once.send(
         { seller, amount, ...sharesIn(field, currency).amounts, refund_reason: field("reason") },
         WAIT,
@@ -145,7 +148,10 @@ export function refundAll(checkout, refunds) {
 function signaled({ id, status, reason = "", decline_code, finished_at }, action) {
   if (action === "capture" && status.startsWith("compensat")) {
     const why = words(reason).toLowerCase() + (decline_code ? `, ${decline_code}` : "");
-    throw new Error(`the capture failed (${why}). The hold is released, and whatever was captured is refunded`);
+    const verb = finished_at ? "is" : "will be";
+    throw new Error(
+      `the capture failed (${why}). The hold ${verb} released, and whatever was captured ${verb} refunded`,
+    );
   }
   if (action === "cancel" && status === "completed") {
     throw new Error("the checkout was completed first, so the shopper is charged; refund it instead");
@@ -181,7 +187,28 @@ export function signal({ id, legs, total, currency }, action) {
   );
 }
 
-/** @type {(seller: string, currency: string, payable: string) => void} */
+const SHORT_OF_FUNDS = "The gateway holds less than the sellers are due, as it does after coupons and gift cards.";
+
+/** Fills itself if the gateways can't pay this much. @type {(amount: Amount, currency: string) => Element} */
+function coverNotice(amount, currency) {
+  const place = h("div");
+  const fill = async () => {
+    /** @type {{currencies: TrialBalance[]}} */
+    const { currencies } = await get("/v1/trial-balance");
+    const held = (currencies.find((each) => each.currency === currency)?.accounts ?? [])
+      .filter(({ account }) => ["gateway:clearing", "seller:*:in_transit", "platform:refunds_due"].includes(account))
+      .reduce((sum, { balance }) => sum - BigInt(balance), 0n);
+    if (amount > 0 && held < amount) {
+      place.append(
+        notice("warn", `A payout above ${money(held > 0 ? held : 0, currency)} overdraws the gateway`, SHORT_OF_FUNDS),
+      );
+    }
+  };
+  fill().catch(() => place.append(notice("warn", "What the gateway holds can't be read now")));
+  return place;
+}
+
+/** @type {(seller: string, currency: string, payable: Amount) => void} */
 export function payOut(seller, currency, payable) {
   const once = new Once(
     "payout",
@@ -202,8 +229,8 @@ export function payOut(seller, currency, payable) {
   ask(
     {
       title: `Pay out to ${seller}`,
-      lead: `${payable} is payable. A payout can't be undone.`,
-      fields: [once.element, input(`Amount in ${currency}`, "amount")],
+      lead: `${money(payable, currency)} is payable. A payout can't be undone.`,
+      fields: [once.element, coverNotice(payable, currency), input(`Amount in ${currency}`, "amount")],
       effect: (field) => ({
         sum: spelledOut(amountIn(field), currency),
         text: `goes to the bank of ${seller}.`,
@@ -265,12 +292,7 @@ export function startRun() {
           fields: [
             once.element,
             isAllHeld && notice("warn", "All payouts are held", "The run waits, and pays once that hold is released."),
-            Number(pay_in) > 0 &&
-              notice(
-                "warn",
-                `${money(pay_in, currency)} must be paid in first`,
-                "The gateway holds less than the sellers are due, as it does after coupons and gift cards.",
-              ),
+            Number(pay_in) > 0 && notice("warn", `${money(pay_in, currency)} must be paid in first`, SHORT_OF_FUNDS),
             held.count > 0 &&
               notice(
                 "warn",
@@ -284,7 +306,7 @@ export function startRun() {
           if (isStillOpen()) {
             location.hash = url`#/payouts/${id}`;
           }
-          return `The run ${id} has started.`;
+          return `The run ${id} has started, for about ${money(due.amount, currency)}. It is under Payouts.`;
         },
       );
     },

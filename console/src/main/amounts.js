@@ -7,6 +7,9 @@ const MAX_AMOUNT = 999_999_999_999;
 /** Their signs are taken for any currency, as are those of its own country. */
 const LOCALES = ["en-US", "en-CA", "fr-FR"];
 
+/** @type {Record<string, string[]>} Signs in daily use that browsers don't know. */
+const OTHER_SIGNS = { JPY: ["円"], CNY: ["元"], KRW: ["원"], KWD: ["KD"], BHD: ["BD"], JOD: ["JD"] };
+
 /** Thousands under one mark, or lakhs and crores. */
 const GROUPED = /^[1-9]\d{0,2}([.,' ])\d{3}(?:\1\d{3})*$|^[1-9]\d?(?:,\d\d)+,\d{3}$/;
 
@@ -32,7 +35,9 @@ function signsOf(currency) {
         .filter(({ type }) => type === "currency"),
     ),
   );
-  return [currency, ...symbols.map(({ value }) => plain(value))].sort((one, other) => other.length - one.length);
+  return [currency, ...(OTHER_SIGNS[currency] ?? []), ...symbols.map(({ value }) => plain(value))].sort(
+    (one, other) => other.length - one.length,
+  );
 }
 
 /** A point after letters may end them or begin the number, so those stay. @type {(text: string, currency: string) => string} */
@@ -98,6 +103,14 @@ export function minorUnits(typed, currency, least = 1) {
   if (amount < least || amount > MAX_AMOUNT) {
     const bound = amount < least ? `least ${money(least, currency)}` : `most ${money(MAX_AMOUNT, currency)}`;
     throw new Error(`the amount must be at ${bound}`);
+  }
+  return amount;
+}
+
+/** @type {(amount: number, most: number, currency: string) => number} */
+export function atMost(amount, most, currency) {
+  if (amount > most) {
+    throw new Error(`the amount is too large: only ${money(most, currency)} is left`);
   }
   return amount;
 }

@@ -55,8 +55,14 @@ export function search(parameters) {
   return query.size ? `?${query}` : "";
 }
 
-/** @type {(method: string, path: string, body?: object) => Promise<Response>} */
-export async function request(method, path, body) {
+/**
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ * @param {() => Promise<boolean>} [isNew] is asked before the request says that it repeats nothing that a restore lost
+ * @returns {Promise<Response>}
+ */
+export async function request(method, path, body, isNew = async () => true) {
   const sentEra = era;
   const response = await fetch(path, {
     method,
@@ -75,9 +81,9 @@ export async function request(method, path, body) {
     const problem = await response.json().catch(() => ({}));
     // The console's ids name the history, so one of the present history repeats nothing that a restore lost.
     const current = response.headers.get("tpay-era") ?? "";
-    if (problem.code === "old_era" && current !== sentEra && (await isSameHistory())) {
+    if (problem.code === "old_era" && current !== sentEra && (await isSameHistory()) && (await isNew())) {
       era = current;
-      return request(method, path, body);
+      return request(method, path, body, isNew);
     }
     throw new Problem(response.status, problem.detail ?? `the answer had the status ${response.status}`, problem.code);
   }
@@ -87,8 +93,9 @@ export async function request(method, path, body) {
   return response;
 }
 
-/** @type {<T>(method: string, path: string, body?: object) => Promise<T>} */
-export const call = async (method, path, body) => JSON.parse(await (await request(method, path, body)).text(), exact);
+/** @type {<T>(method: string, path: string, body?: object, isNew?: () => Promise<boolean>) => Promise<T>} */
+export const call = async (method, path, body, isNew) =>
+  JSON.parse(await (await request(method, path, body, isNew)).text(), exact);
 
 /** @type {<T>(path: string) => Promise<T>} */
 export const get = (path) => call("GET", path);

@@ -22,7 +22,7 @@ import { sandboxPage } from "./pages/sandbox.js";
 import { placeOf } from "./pages/search.js";
 import { sellerPage, sellersPage } from "./pages/sellers.js";
 import { button, empty, notice } from "./parts.js";
-import { consoles, takePulse } from "./pulse.js";
+import { consoles, findConsoles, takePulse } from "./pulse.js";
 import { requireSession } from "./sign-in.js";
 import { CHANGED, toasts } from "./toasts.js";
 
@@ -183,4 +183,7 @@ addEventListener(CHANGED, refresh);
 document.addEventListener("visibilitychange", refresh);
 // This keeps the charts whole while other pages are open. A failure shows on the page that needs the answer.
 setInterval(() => document.hidden || isSupport || takePulse().catch(() => {}), PULSE_MS);
+if (isSupport) {
+  findConsoles();
+}
 navigate();

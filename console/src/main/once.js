@@ -8,6 +8,7 @@ import { Problem, call, get, session, signIn } from "./api.js";
 import { h } from "./dom.js";
 import { time } from "./format.js";
 import { notice } from "./parts.js";
+import { forget, remember, unsettledIn } from "./unsettled.js";
 
 /** Of the earlier requests that failed, and again of the others. */
 const MAX_SHOWN = 3;
@@ -42,6 +43,10 @@ export class Once {
   #oldItems = [];
   /** @type {Map<string, number>} The last number shown of each history before a restore. */
   #restored = new Map();
+  /** @type {string[]} The ids of those that were shown. */
+  #restoredIds = [];
+  /** @type {T[]} */
+  #lost = [];
 
   /**
    * @param {string} noun
@@ -105,15 +110,24 @@ export class Once {
   async #unansweredBeforeRestore() {
     /** @type {T[]} */
     const newest = this.isListed && this.#history ? (await get(`${this.list}?limit=100`))[`${this.noun}s`] : [];
-    const unanswered = newest.flatMap((saved) => {
+    return newest.flatMap((saved) => {
       const [, history, number] = NUMBERED.exec(saved.id) ?? [];
       const isNews = Number(number) > this.#answeredIn(history) || saved.status === "pending";
       return history && history !== this.#history && isNews ? [{ saved, history, number: Number(number) }] : [];
     });
-    for (const { history, number } of unanswered) {
-      this.#restored.set(history, Math.max(number, this.#restored.get(history) ?? this.#answeredIn(history)));
-    }
-    return unanswered.map(({ saved }) => saved);
+  }
+
+  /** A recovery books the lost requests while a dialog is open. */
+  #hasShownAllRestored = async () =>
+    (await this.#unansweredBeforeRestore()).every(({ saved }) => this.#restoredIds.includes(saved.id));
+
+  /** What this browser sent to an earlier history, and the present one lacks. @returns {Promise<T[]>} */
+  async #lostInRestore() {
+    /** @type {T[]} */
+    const sent = unsettledIn(this.list);
+    const old = sent.filter(({ id }) => NUMBERED.exec(id)?.[1] !== this.#history);
+    const found = await Promise.all(old.map(({ id }) => this.#read(`${this.list}/${id}`)));
+    return old.filter((_, index) => !found[index]).map((each) => ({ ...each, status: "lost" }));
   }
 
   async #lastUsed() {
@@ -149,16 +163,32 @@ export class Once {
     }
     const last = await this.#lastUsed();
     const inDoubt = await this.#leftInDoubtByRelease03();
+    const restored = await this.#unansweredBeforeRestore();
+    this.#lost = await this.#lostInRestore();
     const earlier = [
+      ...this.#lost,
       ...inDoubt,
       ...(await this.#unansweredUpTo(last)),
-      ...(await this.#unansweredBeforeRestore()),
+      ...restored.map(({ saved }) => saved),
     ].filter(this.isAlike);
+    for (const { history, number } of restored) {
+      this.#restored.set(history, Math.max(number, this.#restored.get(history) ?? this.#answeredIn(history)));
+    }
+    this.#restoredIds = restored.map(({ saved }) => saved.id);
     const made = earlier.filter(mayHavePaid);
     const failed = earlier.filter((saved) => !mayHavePaid(saved));
     this.#another = made.length > 0 ? /** @type {HTMLInputElement} */ (h("input", { type: "checkbox" })) : undefined;
     this.element.replaceChildren(
       ...[...made.slice(0, MAX_SHOWN), ...failed.slice(0, MAX_SHOWN)].map((saved) => this.#noticeOf(saved)),
+      ...(session.recovering && this.isListed
+        ? [
+            notice(
+              "warn",
+              "The cluster was restored",
+              `A ${this.noun} that was pending at the gateway may be missing here.`,
+            ),
+          ]
+        : []),
       ...(made.length > MAX_SHOWN
         ? [notice("warn", `There are more earlier ${this.noun}s`, "Look at their list before you make another.")]
         : []),
@@ -169,7 +199,12 @@ export class Once {
 
   /** @param {T} saved */
   #noticeOf(saved) {
-    const usual = { failed: "failed", pending: "is saved, and waits for the gateway" }[saved.status] ?? "was made";
+    const usual =
+      {
+        failed: "failed",
+        pending: "is saved, and waits for the gateway",
+        lost: "isn't in the restored books, but the gateway may still pay it; look there first",
+      }[saved.status] ?? "was made";
     const fate = this.fateOf(saved) ?? usual;
     return notice(
       "warn",
@@ -181,7 +216,11 @@ export class Once {
   /** @type {(body: object, query?: string) => Promise<T>} */
   async send(body, query = "") {
     await this.ready;
-    if (this.#number === 0 || (!this.#wasSent && (await this.#isOfLostHistory()))) {
+    if (
+      this.#number === 0 ||
+      (!this.#wasSent && (await this.#isOfLostHistory())) ||
+      !(await this.#hasShownAllRestored())
+    ) {
       await this.#catchUp();
     } else if (!this.#wasSent && (await this.#find(this.#number))) {
       return this.#refuseAfterOther();
@@ -196,18 +235,26 @@ export class Once {
       throw new Error(`nothing was sent; tick the box if you mean another ${this.noun}`);
     }
     const wasInDoubt = this.#wasSent;
+    const path = this.#pathOf(this.#number);
+    if (this.isListed) {
+      remember(path, body);
+    }
     this.#wasSent = true;
     /** @type {T} */
     let saved;
     try {
-      saved = await call("PUT", this.#pathOf(this.#number) + query, body);
+      saved = await call("PUT", path + query, body, this.#hasShownAllRestored);
     } catch (failure) {
-      if (failure instanceof Problem && failure.code === "id_reused") {
+      if (
+        failure instanceof Problem &&
+        (failure.code === "id_reused" || (failure.code === "old_era" && !(await this.#hasShownAllRestored())))
+      ) {
         return this.#refuseAfterOther();
       }
       const status = failure instanceof Problem ? failure.status : 0;
       // A refusal speaks only for its own request, and not for an earlier one under the same id.
       if (!wasInDoubt && ((status >= 400 && status < 500) || status === 503)) {
+        forget(path);
         this.#wasSent = false;
         throw failure;
       }
@@ -215,7 +262,11 @@ export class Once {
         `${failure instanceof Error ? failure.message : failure}. This ${this.noun} may have gone through; sending it again is safe, at any node`,
       );
     }
+    if (!["pending", "running"].includes(saved.status)) {
+      forget(path);
+    }
     if (this.element.isConnected && !document.hidden) {
+      this.#lost.forEach(({ id }) => forget(`${this.list}/${id}`));
       this.#answered = this.#number;
       localStorage.setItem(this.#answeredItem(this.#history), String(this.#number));
       this.#restored.forEach((number, history) => localStorage.setItem(this.#answeredItem(history), String(number)));

@@ -42,6 +42,12 @@ async function read() {
   return overview;
 }
 
+/** For a support key, which may read no overview. */
+export async function findConsoles() {
+  await readRecorded();
+  setTimeout(findConsoles, consoles.length < 2 ? RECORDED_EVERY_MS : HISTORY_MS);
+}
+
 /** The present matters more, so a failure only leaves the charts shorter. */
 async function readRecorded() {
   const recorded = /** @type {{overviews: Overview[], consoles: typeof consoles}} */ (

@@ -6,12 +6,14 @@ import { nameOf } from "./shares.js";
 /** @param {Leg} leg */
 export const isDropped = (leg) => ["canceled", "declined", "reversed", "failed_later"].includes(leg.status);
 
-/** Gives a leg whose capture failed after all a status that says so. @type {(checkout: Timeline) => Timeline} */
+/** Gives a leg whose capture failed after all a status that says so, and each leg what it has left. @type {(checkout: Timeline) => Timeline} */
 export function withLateFailures(checkout) {
   const failed = checkout.operations.filter((each) => each.kind === "capture" && each.failed_late);
-  const legs = checkout.legs.map((leg) =>
-    failed.some((each) => nameOf(each) === nameOf(leg)) ? { ...leg, status: "failed_later" } : leg,
-  );
+  const legs = checkout.legs.map((leg, index) => ({
+    ...leg,
+    status: failed.some((each) => nameOf(each) === nameOf(leg)) ? "failed_later" : leg.status,
+    left: checkout.refundable?.[index],
+  }));
   return { ...checkout, legs };
 }
 
@@ -21,8 +23,12 @@ export const totalOf = ({ status, legs }) =>
     .map((leg) => (status.startsWith("compensat") ? leg.amount : isDropped(leg) ? 0 : (leg.capture ?? leg).amount))
     .reduce((sum, amount) => sum + amount, 0);
 
-/** @param {Leg} leg */
-export const leftOf = (leg) => Math.max(0, (leg.capture ?? leg).amount - (leg.refunded ?? 0) - (leg.charged_back ?? 0));
+/** Until every node runs 0.6, it is only the most that can be left: a chargeback takes nothing from a source. @param {Leg} leg */
+export function leftOf(leg) {
+  const { amount, card_amount = amount } = leg.capture ?? leg;
+  const unrefunded = amount - (leg.refunded ?? 0);
+  return leg.left ?? Math.max(unrefunded - (leg.charged_back ?? 0), Math.min(unrefunded, amount - card_amount));
+}
 
 /** @param {Leg} leg */
 export const isCaptured = (leg) => leg.status === "captured";

@@ -11,6 +11,9 @@ function explain(failure) {
     return sentence(failure);
   }
   forgetKey();
+  if (/revoked|expired|suspended/.test(String(failure))) {
+    return sentence(failure);
+  }
   return status === 401
     ? "This cluster doesn't know that key."
     : "A checkout, export or metrics key can't open the console. Use a support, read-only, finance or admin key.";

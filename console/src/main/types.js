@@ -18,6 +18,7 @@
  * @property {string} [history]
  * @property {string} node
  * @property {boolean} sandbox
+ * @property {boolean} [recovering]
  * @property {Record<string, number>} minor_digits
  */
 
@@ -42,7 +43,7 @@
 
 /** @typedef {{seller?: string, platform?: string}} Party */
 /** @typedef {{funding?: {source: string, amount: number}[], card_amount?: number}} Funded */
-/** @typedef {Party & Funded & {amount: number, fee: number, tax: number, status: string, capture?: Funded & {amount: number, fee: number, tax: number}, payable_at?: string, payable_on_release?: boolean, refunded?: number, charged_back?: number, decline_code?: string}} Leg */
+/** @typedef {Party & Funded & {amount: number, fee: number, tax: number, status: string, capture?: Funded & {amount: number, fee: number, tax: number}, payable_at?: string, payable_on_release?: boolean, refunded?: number, charged_back?: number, left?: number, decline_code?: string}} Leg */
 /** @typedef {Transfer & Party & Funded & {platform_share?: number, decline_code?: string, failed_late?: boolean, refund_reason?: string, key?: string, metadata?: Record<string, string>}} Refund */
 
 /**
@@ -86,7 +87,7 @@
  * @property {Progress} [progress]
  */
 
-/** @typedef {Checkout & {phase: string, shard: number, times_out_at?: string, operations: Operation[], gateway?: string, abandoned_gateways: string[], key?: string, actor?: string}} Timeline */
+/** @typedef {Checkout & {phase: string, shard: number, times_out_at?: string, operations: Operation[], gateway?: string, abandoned_gateways: string[], refundable?: number[], key?: string, actor?: string}} Timeline */
 
 /**
  * @typedef {object} Entry
@@ -128,7 +129,7 @@
  * @property {number} in_flight
  * @property {number} [lag_ms]
  * @property {{currency: string, gateway: Amount, ledger: Amount, clearing: Amount, suspense: Amount}[]} currencies
- * @property {{problem?: string}[]} feeds
+ * @property {{gateway: string, problem?: string}[]} feeds
  */
 
 /**

@@ -78,13 +78,19 @@ function resolve(open) {
       },
     },
     async (field) => {
-      await call("POST", url`/v1/reconciliation/breaks/${id}/resolve`, {
+      /** @type {Break} */
+      const saved = await call("POST", url`/v1/reconciliation/breaks/${id}/resolve`, {
         resolution: field("resolution"),
         note: field("note"),
         version: open.version,
         direction: field("direction") || undefined,
         ...(lacksMoney && moneyTyped(field)),
       });
+      if (saved.resolution !== "matched" && saved.note?.trim() !== field("note").trim()) {
+        throw new Error(
+          `your reason wasn't saved, since the key ${saved.key} had already resolved this break in that way`,
+        );
+      }
       return `The break ${id} is resolved.`;
     },
   );

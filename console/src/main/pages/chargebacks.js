@@ -2,7 +2,7 @@
 
 /** @import { Checkout, LateFact, Paged, Place } from "../types.js" */
 import { may } from "../actions.js";
-import { spelledOut } from "../amounts.js";
+import { atMost, spelledOut } from "../amounts.js";
 import { Problem, call, get, search, url } from "../api.js";
 import { ask } from "../dialog.js";
 import { h } from "../dom.js";
@@ -77,7 +77,7 @@ function allocate(chargeback) {
         const { amounts, text } = sharesIn(field, currency);
         const total = Object.values(amounts).reduce((all, each) => all + each, 0);
         return {
-          sum: spelledOut(total, currency),
+          sum: spelledOut(atMost(total, amount, currency), currency),
           text: `is credited to ${nameOf(chargeback)}.${text}`,
           verb: `Credit ${money(total, currency)}`,
         };

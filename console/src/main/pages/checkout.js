@@ -194,7 +194,7 @@ export async function checkoutPage({ id, query }) {
           Metadata: labels(checkout.metadata),
           Created: `${time(checkout.created_at)} UTC`,
           "Times out": checkout.times_out_at && `${time(checkout.times_out_at)} UTC`,
-          Shard: h("a", { href: `#/cluster?shard=${checkout.shard}` }, `Shard ${checkout.shard}`),
+          Shard: seesLedger && h("a", { href: `#/cluster?shard=${checkout.shard}` }, `Shard ${checkout.shard}`),
         }),
       ),
     ),

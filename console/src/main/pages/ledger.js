@@ -23,6 +23,8 @@ const MEANINGS = {
   "platform:funding:*": "Paid by coupons and credit",
   "platform:revenue:*": "Earned by platform legs",
   "platform:goodwill": "Borne for sellers",
+  "platform:gateway_fees": "Charged by the gateway",
+  "platform:bank": "Moved to or from the bank",
 };
 
 /** @param {TrialBalance} sums */

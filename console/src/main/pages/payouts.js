@@ -2,10 +2,10 @@
 import { may, startRun } from "../actions.js";
 import { get, search, url } from "../api.js";
 import { h } from "../dom.js";
-import { count, duration, plural, time } from "../format.js";
+import { count, duration, time } from "../format.js";
 import { holdButton, holdNotices, readHolds } from "../holds.js";
 import { badge, button, code, empty, heading, notice, pager, quiet, section, sum, table } from "../parts.js";
-import { readPaused, unreached, whyWaiting } from "./run.js";
+import { paidWhom, readPaused, unreached, whyWaiting } from "./run.js";
 
 /** A list leaves out the progress of an open run. @type {(run: Run) => Promise<Run>} */
 const withProgress = async (run) => (run.paid ? run : get(url`/v1/payout-runs/${run.id}`));
@@ -16,8 +16,8 @@ const runTable = (runs, paused) =>
     runs,
     [
       [
-        "Paid",
-        (run) => [sum(run.paid?.amount ?? 0, run.currency), h("div.quiet", {}, plural(run.paid?.count ?? 0, "seller"))],
+        "Paid, before returns",
+        (run) => [sum(run.paid?.amount ?? 0, run.currency), h("div.quiet", {}, paidWhom(run))],
         "number",
       ],
       ["Status", (run) => badge(run.status)],

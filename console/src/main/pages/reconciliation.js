@@ -3,7 +3,7 @@ import { get, search } from "../api.js";
 import { h } from "../dom.js";
 import { capital, count, duration, money, words } from "../format.js";
 import { figure, heading, notice, pager, quiet, section, table, tabs } from "../parts.js";
-import { history } from "../pulse.js";
+
 import { breakTable } from "./breaks.js";
 
 /** @type {Record<string, [value: string, note: string, tone: Tone]>} */
@@ -21,12 +21,12 @@ const verdict = ({ objections: [worst] }) =>
     ? figure("Totals", ...(VERDICTS[worst.cause] ?? ["Not reconciled", words(worst.cause), "warn"]))
     : figure("Totals", "Match", "The gateway's and the ledger's", "good");
 
-/** @param {Objection} objection */
-const overdraft = ({ cause, gateway, amount = 0, currency = "" }) =>
+/** @type {(objection: Objection, status: Reconciliation) => Element | false} */
+const overdraft = ({ cause, gateway, amount = 0, currency = "" }, { feeds }) =>
   cause === "overdrawn" &&
   notice(
     "bad",
-    `The gateway ${history.at(-1)?.gateways[Number(gateway) - 1]?.name ?? gateway} is overdrawn by ${money(amount, currency)}`,
+    `The gateway ${feeds[Number(gateway) - 1]?.gateway} is overdrawn by ${money(amount, currency)}`,
     "It has paid out more than it took in. Fund it from the bank.",
   );
 
@@ -53,12 +53,12 @@ export async function reconciliationPage({ query }) {
     h(
       "div",
       {},
-      status.objections.map(overdraft),
+      status.objections.map((each) => overdraft(each, status)),
       !status.covers_late_failures &&
         notice(
           "warn",
           "Late failures aren't covered",
-          "The gateway's profile doesn't promise failure_rows. A payment that failed after it had succeeded is still in the books if its callback was lost.",
+          "The gateway's profile doesn't promise failure_rows. A payment that failed after it had succeeded stays in the books until it is read again, if its callback was lost.",
         ),
       status.feeds.map(
         ({ problem }) => problem && notice("warn", "The settlement feed can't be read", capital(problem)),

@@ -44,6 +44,9 @@ export const unreached = ({ status, accounts = 0, examined = 0 }) =>
     ? `Never reached ${count(accounts - examined)} of ${plural(accounts, "account")}`
     : "";
 
+/** The sum also has the parts of sellers who didn't get all. @param {Run} run */
+export const paidWhom = ({ paid }) => `${plural(paid?.count ?? 0, "seller")} paid in full`;
+
 /** @param {Run} run */
 const cancel = ({ id }) =>
   ask(
@@ -57,7 +60,7 @@ const cancel = ({ id }) =>
 
 /** @param {Place} place */
 export async function runPage({ id, query }) {
-  /** @type {[Promise<Run>, Promise<Paged & {unpaid: {seller: string, reason: string, amount: number}[]}>, Promise<Paged & {payouts: {id: string, seller: string, amount: number, status: string, gateway: string}[]}>]} */
+  /** @type {[Promise<Run>, Promise<Paged & {unpaid: {seller: string, reason: string, amount: number}[]}>, Promise<Paged & {payouts: {id: string, seller: string, amount: number, status: string, gateway: string, returned_amount?: number}[]}>]} */
   const reads = [
     get(url`/v1/payout-runs/${id}`),
     get(url`/v1/payout-runs/${id}/unpaid` + search({ limit: "25", after: query.get("after") })),
@@ -68,6 +71,8 @@ export async function runPage({ id, query }) {
   /** @type {(label: string, tally: Tally | undefined, tone: Tone) => Element} */
   const total = (label, { count = 0, amount = 0 } = { count: 0, amount: 0 }, tone) =>
     figure(label, money(amount, currency), plural(count, "seller"), count ? tone : "plain");
+  const returned = made.payouts.flatMap((each) => each.returned_amount ?? []);
+  const isListedWhole = !made.more && !query.has("payouts_after");
   const ended = run.finished_at ? `, and ended ${time(run.finished_at)}` : "";
   return [
     h("a.crumb", { href: "#/payouts" }, "Payouts"),
@@ -84,14 +89,29 @@ export async function runPage({ id, query }) {
         notice(
           "warn",
           unreached(run),
-          "Those that are still owed more than the minimum are listed below. A new run pays them.",
+          "Those that are still owed more than the minimum are listed below. A new run pays those who aren't held.",
         ),
       run.on_hold && holdNotices(holds),
     ),
     h(
       "div.figures",
       {},
-      total("Paid", run.paid, "good"),
+      figure(
+        "Paid, before returns",
+        money(run.paid?.amount ?? 0, currency),
+        paidWhom(run),
+        run.paid?.amount ? "good" : "plain",
+      ),
+      returned.length > 0 &&
+        figure(
+          isListedWhole ? "Came back" : "Came back, of this page",
+          money(
+            returned.reduce((all, each) => all + each),
+            currency,
+          ),
+          plural(returned.length, "payout"),
+          "warn",
+        ),
       total("Pending", run.pending, "busy"),
       total("Declined", run.declined, "bad"),
       total("Held", run.held, "warn"),

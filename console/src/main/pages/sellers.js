@@ -42,6 +42,8 @@ async function allSellers(query) {
       ],
       empty(query.has("after") ? "No more sellers" : "No sellers yet", "A seller is listed from their first entry."),
     ),
+    (page.more || query.has("after")) &&
+      h("p", {}, quiet("Each page is sorted by itself. To find a seller, enter their id above.")),
     pager(page, query),
   ];
 }
@@ -134,8 +136,7 @@ export async function sellerPage(place) {
       id,
       "Seller",
       holdButton(id),
-      may("finance") &&
-        button(`Pay out ${currency}`, () => payOut(id, currency, money(chosen.payable, currency)), "primary"),
+      may("finance") && button(`Pay out ${currency}`, () => payOut(id, currency, chosen.payable), "primary"),
     ),
     held,
     h(

@@ -14,6 +14,10 @@ const TOTALS = ["sales", "funding", "fees", "tax", "refunds", "chargebacks", "pa
 const OF_ACCOUNT = ["opening", "debits", "credits", "closing"];
 const OF_GATEWAY = "captures refunds chargebacks clawbacks payouts gateway_fees transfers breaks net".split(" ");
 
+/** The node wants a name's own capitals. @param {string} typed */
+const zoneNamed = (typed) =>
+  ["UTC", ...Intl.supportedValuesOf("timeZone")].find((zone) => zone.toLowerCase() === typed.toLowerCase()) ?? typed;
+
 /** @param {Element[]} days the fields `from` and `to` */
 export function askForPeriod(days) {
   const value = Intl.DateTimeFormat().resolvedOptions().timeZone;
@@ -25,7 +29,7 @@ export function askForPeriod(days) {
       fields: [...days, h("label.field", {}, "Time zone", h("input", { name: "time_zone", value, required: true }))],
     },
     async (field) => {
-      const period = { from: field("from"), to: field("to"), time_zone: field("time_zone") };
+      const period = { from: field("from"), to: field("to"), time_zone: zoneNamed(field("time_zone")) };
       // So that a mistake shows in the dialog, where it can be corrected.
       await get(`/v1/ledger-summary${search(period)}`);
       location.hash = here(period);
@@ -70,6 +74,12 @@ export async function summaryPage(query) {
       "Ledger",
       `From ${period.from} to ${period.to} in ${period.time_zone}. ${closed ? "The figures are final." : "The period isn't over."}`,
       button("Download CSV", () => perform("Download the summary", download)),
+    ),
+    h(
+      "p.quiet",
+      {},
+      "Each figure is net of late failures, returns and won disputes. Fees, tax and funding are net of refunds too. " +
+        "A gateway's refunds leave out what went back to a source, and include the captures of undone checkouts.",
     ),
     currencies.length
       ? currencies.map(figures)

@@ -36,6 +36,7 @@ public record AdminActs(Exchange exchange) {
                         ? Act.of(isRemoval() ? "key.revoked" : "key." + done(), name)
                         : Act.of("key.created", created);
             case "cluster" -> name.equals("nodes") ? Act.of(ofNode(), word(4)) : Act.of("cluster.changed", name);
+            case "checkouts" -> Act.of("checkout.redriven", name);
             case "backup" -> Act.of(name.isEmpty() ? "backup.started" : "backup.finished", "");
             case "restore" -> Act.of("restore.advanced", isRemoval() ? "finish" : name);
             default -> Act.of(word(2).replaceFirst("s$", "") + '.' + done(), name);

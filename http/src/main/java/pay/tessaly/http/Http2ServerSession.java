@@ -68,6 +68,10 @@ final class Http2ServerSession extends Http2Session<Http2ServerSession.Exchange>
                     ":status",
                     HttpResponseStatus.valueOf(response.status()).codeAsText().toString());
             headerBlock.accept("date", connection.date());
+            if (!whole && !bodiless) {
+                // Without it, curl stops its upload and then waits for the stream to close.
+                headerBlock.accept("content-length", Integer.toString(response.body().length));
+            }
             response.headers().forEach(headerBlock);
             send(this, bodiless ? BodyBuffer.EMPTY : response.body());
             if (unsentBytes() > 0) {

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,28 @@ class HttpClientTest {
         assertThat(fixture.post(client, "/", new byte[65_537]).status()).isEqualTo(413);
         assertThat(fixture.post(client, "/", upload).bodyText()).contains("\"body_too_large\",\"retriable\":false");
         assertThat(fixture.post(client, "/upload", upload).body()).isEqualTo(upload);
+    }
+
+    @Test
+    void curlEndsAtOnceWhenItsUploadIsRefused() throws IOException, InterruptedException {
+        Process curl = new ProcessBuilder(
+                        "curl",
+                        "-s",
+                        "-m",
+                        "30",
+                        "--noproxy",
+                        "*",
+                        "--http2-prior-knowledge",
+                        "--data-binary",
+                        "@-",
+                        fixture.url("/").toString())
+                .start();
+        try (var upload = curl.getOutputStream()) {
+            upload.write(new byte[20 << 20]);
+        }
+
+        assertThat(curl.getInputStream()).asString(StandardCharsets.UTF_8).contains("body_too_large");
+        assertThat(curl.waitFor()).isZero();
     }
 
     @ParameterizedTest

@@ -7,16 +7,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.api.AdminActs;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.Scope;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.journal.Currencies;
 
@@ -36,7 +39,7 @@ public final class ConsoleRoutes {
                         .that(Trait.NEEDS_NO_DIRECTORY),
                 new Route("GET", "/v1/overview", Access.READ, overviews.present()::serve)
                         .that(Trait.NEEDS_NO_DIRECTORY),
-                Route.searching("/v1/overview/history", overviews::serve),
+                Route.searching("/v1/overview/history", overviews::serve).alsoFor(Scope.SUPPORT),
                 new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck).alsoFor(Scope.SUPPORT),
                 new Route("GET", "/v1/stuck-transfers", Access.READ, lists::stuckTransfers),
                 Route.searching("/v1/recent-checkouts", lists::recent).alsoFor(Scope.SUPPORT),
@@ -57,6 +60,7 @@ public final class ConsoleRoutes {
                     .writeStringProperty("cluster", placement.clusterName())
                     .writeStringProperty("node", node.self().name())
                     .writeBooleanProperty("sandbox", sandbox)
+                    .writeBooleanProperty("recovering", RecoveryStage.of(placement) != RecoveryStage.LIVE)
                     .writePOJOProperty("minor_digits", unusualMinorDigits());
 
             json.writeStringProperty("history", HexFormat.of().toHexDigits((int) placement.clusterId()));
@@ -81,7 +85,9 @@ public final class ConsoleRoutes {
                                 .addKeyValue("checkout", id)
                                 .log("the key {} re-drove a checkout", exchange.keyName());
                     }
-                    new TimelineView(exchange, Inspection.read(answer)).answer();
+                    var view = new TimelineView(exchange, Inspection.read(answer));
+                    List<Long> refundable = answer.remaining() == 0 ? List.of() : answer.list(Decoder::number);
+                    new AdminActs(exchange).fileIf(redrive, () -> view.answer(refundable));
                 });
     }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Scope;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -94,7 +95,10 @@ public final class OverviewHistory implements Topic<OverviewHistory.Recorded> {
                         this,
                         _ -> {},
                         recorders(),
-                        result -> exchange.resume(() -> exchange.respond(show(result.answer())))));
+                        result -> exchange.resume(() -> exchange.respond(show(
+                                exchange.key().scope() == Scope.SUPPORT
+                                        ? new Recorded(new TreeMap<>(), result.answer().consoles)
+                                        : result.answer())))));
     }
 
     private static Response show(Recorded all) {

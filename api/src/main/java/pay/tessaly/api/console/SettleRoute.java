@@ -1,7 +1,6 @@
 package pay.tessaly.api.console;
 
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.Exchange;
@@ -18,10 +17,8 @@ import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.money.saga.Requester;
 
 /** Lets an operator settle a gateway call that is stuck. */
 final class SettleRoute {
@@ -40,7 +37,7 @@ final class SettleRoute {
         String reference = body.text("reference");
         ManualSettlement asked = parse(body, new References(exchange.placement().clusterName()));
         OperationRef ref = asked.ref();
-        Requester operator = Requesters.of(exchange);
+        Act act = Act.of("call.settled_as_" + body.text("outcome"), reference).by(Requesters.of(exchange));
         if (!body.has("attempt")) {
             LOG.atInfo()
                     .addKeyValue("reference", reference)
@@ -53,30 +50,25 @@ final class SettleRoute {
                 .router()
                 .read(
                         shard,
-                        new Instruction.Settle(asked),
+                        new Instruction.Settle(
+                                asked, exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6) ? act : null),
                         HOLD_MS,
                         answer -> exchange.run(() -> {
                             Report report = Report.read(Exchange.open(answer));
-                            Problem problem = problemWith(asked, report);
-                            if (problem != null) {
-                                throw problem;
+                            if (!asked.isTakenIn(report)) {
+                                throw problemWith(report);
                             }
-                            Act act = Act.of("call.settled_as_" + body.text("outcome"), reference);
-                            file(exchange, shard, act.by(operator), report);
+                            file(exchange, shard, act, report);
                         }));
     }
 
     /** On the payment's own shard, and before the answer. The word is repeated until the call has ended, and listed once. */
     private static void file(Exchange exchange, int shard, Act act, Report report) {
         if (exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
-            exchange.commit(
-                    shard,
-                    AuditLog.file(act.type() + ' ' + report.attempt() + ' ' + act.id(), act),
-                    _ -> false,
-                    answer -> {
-                        Exchange.open(answer);
-                        show(exchange, report);
-                    });
+            exchange.commit(shard, ManualSettlement.filing(act, report), _ -> false, answer -> {
+                Exchange.open(answer);
+                show(exchange, report);
+            });
         } else {
             show(exchange, report);
         }
@@ -121,15 +113,11 @@ final class SettleRoute {
         });
     }
 
-    private static @Nullable Problem problemWith(ManualSettlement asked, Report report) {
+    private static Problem problemWith(Report report) {
         return switch (report.status()) {
-            case OPEN -> null;
-            case SUCCEEDED ->
-                report.operation().equals(asked.operation())
-                        ? null
-                        : conflict("already_settled", "the call succeeded, as the operation " + report.operation());
-            case DECLINED, REPLACED ->
-                asked.operation().isEmpty() ? null : conflict("already_settled", "that attempt moved no money");
+            case OPEN -> throw new IllegalArgumentException("not a problem");
+            case SUCCEEDED -> conflict("already_settled", "the call succeeded, as the operation " + report.operation());
+            case DECLINED, REPLACED -> conflict("already_settled", "that attempt moved no money");
             case NO_SUCH_CALL -> Problem.notFound("no payment has made that call");
             case WRONG_OPERATION ->
                 new Problem(

@@ -1,5 +1,6 @@
 package pay.tessaly.api.console;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
@@ -49,14 +50,26 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         return hasOpenCall[0] && RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE;
     }
 
-    /** Answers with all of it. */
-    void answer() {
+    /**
+     * Answers with all of it.
+     *
+     * @param refundable of each leg, or empty below V0_6
+     */
+    void answer(List<Long> refundable) {
         Checkout checkout = inspection.checkout();
         Stream<Step> steps = IntStream.range(0, checkout.order().legCount())
                 .boxed()
                 .flatMap(leg -> Stream.of(
                         checkout.steps().capture(leg), checkout.steps().reversal(leg)));
-        LateFailures.read(exchange, checkout.key(), steps, failed -> exchange.json(200, json -> whole(failed, json)));
+        LateFailures.read(
+                exchange,
+                checkout.key(),
+                steps,
+                failed -> exchange.json(
+                        200,
+                        json -> whole(
+                                failed,
+                                refundable.isEmpty() ? json : json.writePOJOProperty("refundable", refundable))));
     }
 
     private void whole(LateFailures failed, JsonBuffer json) {

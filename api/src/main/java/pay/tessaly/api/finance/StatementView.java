@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Views;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -69,13 +70,18 @@ record StatementView(
             csv.append(COLUMNS).append(balanceRow(!query.newestFirst(), decimals));
         }
         lines().stream()
-                .filter(line -> concernsSeller(line.placed.entry()))
+                .filter(line -> !hasSigns() || concernsSeller(line.placed.entry()))
                 .forEach(line -> csv.append(row(line, decimals)));
         String next = next();
         if (next.isEmpty()) {
             csv.append(balanceRow(query.newestFirst(), decimals));
         }
         return Csv.page(csv, next);
+    }
+
+    /** Release 0.4 gave every entry with its own amounts. While it may serve other pages of one file, so does this. */
+    private boolean hasSigns() {
+        return placement.featureLevel().atLeast(FeatureLevel.V0_5);
     }
 
     private String balanceRow(boolean opening, int decimals) {
@@ -91,8 +97,11 @@ record StatementView(
     /** Amount, fee and tax are signed changes. The first less the others is what the entry adds to payable and pending together. */
     private String row(Line line, int decimals) {
         Entry entry = line.placed.entry();
-        long fee = entry.changeOf(Account.FEES);
-        long tax = entry.changeOf(Account.TAX);
+        long fee = hasSigns() ? entry.changeOf(Account.FEES) : entry.split().fee();
+        long tax = hasSigns() ? entry.changeOf(Account.TAX) : entry.split().tax();
+        long gross = hasSigns()
+                ? entry.changeOf(PAYABLE) + entry.changeOf(PENDING) + fee + tax
+                : entry.split().amount();
         Adjustment adjustment = entry.adjustment();
         return String.join(
                         ",",
@@ -104,7 +113,7 @@ record StatementView(
                         text(entry.operation()),
                         text(adjustment == null ? "" : adjustment.reason()),
                         entry.currency(),
-                        amount(entry.changeOf(PAYABLE) + entry.changeOf(PENDING) + fee + tax, decimals),
+                        amount(gross, decimals),
                         amount(fee, decimals),
                         amount(tax, decimals),
                         amount(line.change, decimals))

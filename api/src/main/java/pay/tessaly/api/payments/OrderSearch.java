@@ -1,5 +1,7 @@
 package pay.tessaly.api.payments;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,15 +10,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.payments.SearchMarks.Inherited;
 import pay.tessaly.backoffice.search.Hits;
 import pay.tessaly.backoffice.search.SearchQuery;
 import pay.tessaly.backoffice.search.Searched;
+import pay.tessaly.backoffice.search.ShownQuery;
 import pay.tessaly.backoffice.search.Term;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -26,8 +33,10 @@ import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
 
 /** Gathers one page of a search from several shards. Its cursor has a place in each, and 0 for the top. */
 final class OrderSearch {
@@ -79,6 +88,7 @@ final class OrderSearch {
     private final Term term;
 
     private final List<Source> sources;
+    private final List<Inherited> inherited;
     private final int limit;
     private final int share;
     private boolean isComplete = true;
@@ -92,13 +102,53 @@ final class OrderSearch {
 
         Cursor cursor = isList() ? Cursor.ofPage(exchange, 2) : Cursor.ofPageOfEach(exchange, shards);
         long[] places = cursor.positions();
-        long[] asOf = Arrays.copyOf(cursor.marks(), shards.size());
+        SearchMarks marks = SearchMarks.of(cursor.marks());
+        inherited = new ArrayList<>(marks.inherited());
+        long[] asOf = Arrays.copyOf(marks.asOf(), shards.size());
         listedBy = isList() ? places[1] : 0;
         sources = IntStream.range(0, shards.size())
                 .mapToObj(each -> new Source(shards.get(each), places[each], asOf[each]))
                 .toList();
         limit = exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
         share = Math.min(limit, Math.max(2, MAX_PAGES_FETCHED * limit / shards.size()));
+        if (inherited.stream()
+                .anyMatch(each -> each.from() < 0
+                        || each.from() >= exchange.placement().shards().size()
+                        || !exchange.placement().shard(each.from()).kind().equals(ShardKinds.CHECKOUT)
+                        || each.asOf() < 0)) {
+            throw Problem.of(Verdict.BAD_CURSOR);
+        }
+        Map<Integer, Source> byShard = new HashMap<>();
+        for (Source source : sources) {
+            byShard.put(source.shard.id(), source);
+            Split origin = exchange.placement().splits().thatMade(source.shard.id());
+            Source parent = origin == null ? null : byShard.get(origin.parent());
+            if (parent != null && source.next == SearchQuery.FROM_THE_TOP) {
+                inherit(source.shard.id(), parent.shard.id(), parent);
+            }
+        }
+    }
+
+    /** @param reached has the parent's place */
+    private void inherit(int heir, int parent, Source reached) {
+        inherited.removeIf(each -> each.heir() == heir);
+        inherited.addAll(inheritedBy(parent).map(each -> each.passedTo(heir)).toList());
+        // An operation has its place at whichever record names it, so its checkout is shown again rather than never.
+        if (isDated() && term.field() != Term.Field.OPERATION && reached.next != SearchQuery.FROM_THE_TOP) {
+            inherited.add(new Inherited(heir, parent, reached.next, reached.asOf));
+        }
+    }
+
+    private Stream<Inherited> inheritedBy(int heir) {
+        return inherited.stream().filter(each -> each.heir() == heir);
+    }
+
+    private Stream<Inherited> inheritedBy(Source answered) {
+        return inheritedBy(requireNonNull(answered.searched).shard());
+    }
+
+    private boolean isDated() {
+        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6);
     }
 
     private boolean isList() {
@@ -112,7 +162,11 @@ final class OrderSearch {
         List<Shard> shards = asked.stream().map(source -> source.shard).toList();
         Consumer<List<Decoder>> take = answers -> {
             IntStream.range(0, asked.size()).forEach(each -> take(asked.get(each), answers.get(each)));
-            run(then);
+            List<Source> heirs = asked.stream()
+                    .filter(each ->
+                            !each.hits.isEmpty() && inheritedBy(each).findAny().isPresent())
+                    .toList();
+            Fanout.forEach(heirs, this::dropShown, () -> run(then));
         };
         if (asked.isEmpty()) {
             requireOneOwnerEach();
@@ -124,10 +178,28 @@ final class OrderSearch {
         }
     }
 
+    /** An heir is read from its top, so its forebears are asked which of its hits they showed. */
+    private void dropShown(Source heir, Runnable then) {
+        List<ShownQuery.Candidate> found = heir.hits.stream()
+                .map(hit -> new ShownQuery.Candidate(hit.saga().key(), hit.createdAtMs()))
+                .toList();
+        Fanout.forEach(
+                inheritedBy(heir).toList(),
+                (place, done) -> exchange.read(
+                        exchange.placement().shard(place.from()),
+                        PartTag.SEARCH.address(
+                                new ShownQuery(new SearchQuery(term, place.before(), 0, place.asOf()), found)),
+                        answer -> {
+                            Set<String> shown = Set.copyOf(answer.list(Decoder::text));
+                            heir.hits.removeIf(hit -> shown.contains(hit.saga().key()));
+                            done.run();
+                        }),
+                then);
+    }
+
     private Encodable query(Source source) {
-        boolean isDated = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6);
         return PartTag.SEARCH.address(new SearchQuery(
-                term, source.next, share - source.hits.size(), isDated ? source.asOf : SearchQuery.UNDATED));
+                term, source.next, share - source.hits.size(), isDated() ? source.asOf : SearchQuery.UNDATED));
     }
 
     /** Shards answer at different times, so ids that changed hands meanwhile would be missing, or there twice. */
@@ -157,9 +229,10 @@ final class OrderSearch {
             throw Problem.unavailable(SPLITTING);
         }
         source.searched = searched;
-        boolean hasMoved = isList() && listedBy != 0 && listedBy != searched.shard();
+        int before = (int) listedBy;
         listedBy = searched.shard();
-        if (hasMoved) {
+        if (isList() && before != 0 && before != listedBy) {
+            inherit(searched.shard(), before, source);
             source.next = SearchQuery.FROM_THE_TOP;
             return;
         }
@@ -188,6 +261,11 @@ final class OrderSearch {
         long[] asOf = sources.stream()
                 .mapToLong(source -> source.unshown() == Hits.END ? 0 : source.asOf)
                 .toArray();
-        return new Page(page, more ? new Cursor(0, places, asOf).text(exchange.placement()) : "", isComplete);
+        return new Page(
+                page,
+                more
+                        ? new Cursor(0, places, new SearchMarks(inherited, asOf).numbers()).text(exchange.placement())
+                        : "",
+                isComplete);
     }
 }

@@ -121,14 +121,25 @@ public final class SearchRoutes {
             exchange.survey(
                     shards,
                     ended,
-                    take.andThen(_ -> exchange.json(
-                            200,
-                            json -> Json.objects(
-                                    json,
-                                    "payouts",
-                                    found.values(),
-                                    each -> Views.payout(each, GatewayRoster.of(exchange.placement()), json)))));
+                    take.andThen(rests -> requireWholeIndex(found.isEmpty() ? rests : List.of()))
+                            .andThen(_ -> exchange.json(
+                                    200,
+                                    json -> Json.objects(
+                                            json,
+                                            "payouts",
+                                            found.values(),
+                                            each -> Views.payout(
+                                                    each, GatewayRoster.of(exchange.placement()), json)))));
         });
+    }
+
+    private static void requireWholeIndex(List<Decoder> afterPayouts) {
+        for (Decoder rest : afterPayouts) {
+            rest.number();
+            if (rest.remaining() > 0 && rest.flag()) {
+                throw Problem.unavailable("the payouts from before release 0.5 are still being indexed");
+            }
+        }
     }
 
     /** Unlike a search, this list never leaves out a refund that a client has been told of. */

@@ -6,6 +6,7 @@ calls:
   GET /v1/overview/history:
     operationId: getOverviewHistory
     summary: An overview for every ten seconds of the last half hour
+    description: A support key gets only the consoles.
     answers: {200: OverviewHistory}
   GET /v1/stuck-checkouts:
     operationId: listStuckCheckouts
@@ -91,6 +92,7 @@ schemas:
           shard: {type: integer}
           times_out_at: {$ref: Time}
           abandoned_gateways: {type: array, items: {$ref: Id}, description: Those that it has failed over from.}
+          refundable: {type: array, items: {$ref: Count}, description: What each leg has left to refund. It is there once every node runs 0.6.}
           operations: {type: array, items: {$ref: Operation}}
   Waiting:
     type: object
@@ -180,6 +182,7 @@ schemas:
       history: {type: string, description: The same at every node. A restore changes it. It is there once every node runs 0.4.}
       node: {$ref: Id}
       sandbox: {type: boolean}
+      recovering: {type: boolean, description: From a restore that lost history until its recovery is finished.}
       minor_digits: {type: object, additionalProperties: {type: integer}, description: For currencies without two.}
   Weather: {type: string, enum: [healthy, slow, flaky, outage]}
   Sandbox:

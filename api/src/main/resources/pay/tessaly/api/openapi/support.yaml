@@ -12,7 +12,7 @@ calls:
   GET /v1/search/payouts:
     operationId: searchPayouts
     summary: Find a payout by the gateway's id of it, or of a return of it
-    description: It finds no payout that ended, and no return that was booked, before the cluster ran release 0.5.
+    description: For a while after an upgrade from 0.4 or earlier, a search that finds nothing gets 503, since old payouts are still being indexed.
     parameters:
       - {name: gateway_operation, in: query, required: true, schema: {type: string}}
     answers: {200: FoundPayouts}

@@ -55,6 +55,10 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
 
     /** Null for a record that is no event. A returned payout shows as the payout, and not as its late fact too. */
     static @Nullable Event of(ShardHistory.Item item) {
+        if (item.kind() == Stored.LATE_FACT_EVENT) {
+            Decoder held = item.value();
+            return new Event(Stored.LATE_FACT, held.text(), held.rest());
+        }
         boolean isEvent = switch (item.kind()) {
             case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
                 true;
@@ -91,7 +95,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
     }
 
     public static String typeOf(LateFact fact) {
-        if (fact.isSilent()) {
+        if (fact.isSilent() || fact.eventFollows()) {
             return "";
         }
         return switch (fact.booked().movement().type()) {

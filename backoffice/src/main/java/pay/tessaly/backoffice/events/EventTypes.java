@@ -52,7 +52,7 @@ public final class EventTypes {
             case "break.opened", "break.resolved" -> kind == Stored.BREAK;
             case "funds.released" -> kind == Stored.RELEASED_FUNDS || kind == Stored.RELEASE_EVENT;
             case ADJUSTED, RUN_FINISHED -> kind == Stored.FILED;
-            default -> kind == Stored.LATE_FACT;
+            default -> kind == Stored.LATE_FACT || kind == Stored.LATE_FACT_EVENT;
         };
     }
 }

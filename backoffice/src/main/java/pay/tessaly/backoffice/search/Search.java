@@ -94,10 +94,14 @@ final class Search {
         return asOf;
     }
 
-    Hits run() {
+    private void catchUp() {
         for (int step = 0; step < CATCH_UP_STEPS && indexer.behindBytes() > 0; step++) {
             indexer.scan();
         }
+    }
+
+    Hits run() {
+        catchUp();
         boolean skipsOpen = term.field() != Term.Field.REFUNDS_OF && shard.openCheckoutCount() > MAX_OPEN_CHECKOUTS;
         boolean isOver = (skipsOpen || visitMemory()) && visitUnstored() && visitRuns();
         if (!unfetched.isEmpty()) {
@@ -105,6 +109,31 @@ final class Search {
         }
 
         return new Hits(hits, isOver ? Hits.END : next, !skipsOpen && indexer.behindBytes() == 0);
+    }
+
+    /** See {@link ShownQuery}. The history still has their records. */
+    List<String> shownOf(List<ShownQuery.Candidate> candidates) {
+        Set<String> recorded = new HashSet<>();
+        catchUp();
+        boolean knowsAll = collectKeys(0, asOf, recorded) && indexer.behindBytes() <= history.end() - asOf;
+        var _ = collectKeys(next, asOf, passed);
+        return candidates.stream()
+                .filter(each -> {
+                    ShardHistory.Item last = history.find(each.key());
+                    if (last != null && last.position() < asOf) {
+                        return last.position() >= next;
+                    }
+                    return passed.contains(each.key())
+                            || (!recorded.contains(each.key())
+                                    && (last == null || knowsAll)
+                                    && placeInMemory(each.key(), each.createdAtMs()) >= next);
+                })
+                .map(ShownQuery.Candidate::key)
+                .toList();
+    }
+
+    private static long placeInMemory(String key, long createdAtMs) {
+        return IN_MEMORY | (createdAtMs << TIE_BITS) | (HashRange.hash(key) >>> (Long.SIZE - TIE_BITS));
     }
 
     /** Each {@code visit} returns false when the answer is full. */
@@ -155,8 +184,7 @@ final class Search {
     }
 
     private void offerUnrecorded(Saga saga, List<Hits.Hit> open) {
-        long tie = HashRange.hash(saga.key()) >>> (Long.SIZE - TIE_BITS);
-        long place = IN_MEMORY | (new Hits.Hit(0, saga).createdAtMs() << TIE_BITS) | tie;
+        long place = placeInMemory(saga.key(), new Hits.Hit(0, saga).createdAtMs());
         if (place < next) {
             open.add(new Hits.Hit(place, saga));
         }

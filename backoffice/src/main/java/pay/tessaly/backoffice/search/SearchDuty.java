@@ -62,6 +62,12 @@ public final class SearchDuty implements Duty {
     @Override
     public void read(Decoder query, Consumer<Answer> reply) {
         SearchQuery asked = SearchQuery.read(query);
+        if (query.remaining() > 0) {
+            List<String> shown =
+                    new Search(history, shard, asked, indexer, stored).shownOf(query.list(ShownQuery.Candidate::read));
+            reply.accept(Answer.ok(Reply.of(out -> out.list(shown, (key, to) -> to.text(key)))::writeReply));
+            return;
+        }
         Answer elsewhere = asked.term().field() == Term.Field.REFUNDS_OF
                 ? Redirect.ifNeeded(shard.ownership(), shardId, asked.term().text())
                 : null;

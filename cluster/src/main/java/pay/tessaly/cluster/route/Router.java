@@ -2,8 +2,10 @@ package pay.tessaly.cluster.route;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -37,6 +39,9 @@ public final class Router {
 
     private static final long SWEEP_MS = 20;
 
+    /** After a connection has closed, either end may drop what it sends for less than this. */
+    private static final long RECONNECT_MS = 500;
+
     /** An election takes less. After this long without a leader, calls are refused at once. */
     private static final long LEADERLESS_MS = 2000;
 
@@ -58,6 +63,7 @@ public final class Router {
     private final OpenCalls calls = new OpenCalls();
     private final Int2ObjectOpenHashMap<Circuit> circuits = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, Long> leaderlessSinceMs = new HashMap<>();
+    private final Set<String> reconnecting = new HashSet<>();
 
     /** Starts anywhere, so that an answer meant for this node's last run matches no call of this one. */
     private long nextId;
@@ -276,6 +282,19 @@ public final class Router {
     /** Takes a hint that the peer has died. */
     public void onConnectionClosed(String address) {
         circuits.values().forEach(circuit -> circuit.onConnectionClosed(address));
+        if (calls.size() > 0 && reconnecting.add(address)) {
+            loop.schedule(RECONNECT_MS, () -> resendWaits(address));
+        }
+    }
+
+    /** Their answers may have been dropped, which nothing else would show before their holds end. */
+    private void resendWaits(String address) {
+        reconnecting.remove(address);
+        for (Call call : calls.all()) {
+            if (call.shortened != null && call.address.equals(address)) {
+                call.replicaId = Shard.NO_REPLICA_ID;
+            }
+        }
     }
 
     /** A call that has nowhere else to go yet waits for the next sweep. */

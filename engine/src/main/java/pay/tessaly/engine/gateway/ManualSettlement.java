@@ -9,7 +9,9 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
@@ -55,6 +57,21 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
         public static Report read(Decoder in) {
             return new Report(in.choice(Status.ALL), in.count(), in.text());
         }
+    }
+
+    /** Whether the leader has taken the word, or the call has ended as it says. */
+    public boolean isTakenIn(Report report) {
+        return switch (report.status) {
+            case OPEN -> true;
+            case SUCCEEDED -> report.operation.equals(operation);
+            case DECLINED, REPLACED -> operation.isEmpty();
+            default -> false;
+        };
+    }
+
+    /** The command that files it in the audit log. The word is repeated until the call has ended, and listed once. */
+    public static Encodable filing(Act act, Report report) {
+        return AuditLog.file(act.type() + ' ' + report.attempt + ' ' + act.id(), act);
     }
 
     public void carryOut(SagaStateMachine book, CallDispatcher dispatcher, Consumer<Report> then) {

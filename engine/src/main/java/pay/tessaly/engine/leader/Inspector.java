@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.Calls;
@@ -87,7 +89,19 @@ public final class Inspector {
         if (redrive) {
             checkout.forEachOpenCall(call -> dispatcher.hurry(call.ref()));
         }
-        return Reply.of(inspect(checkout));
+        Inspection inspection = inspect(checkout);
+        if (!orchestrator.level().atLeast(FeatureLevel.V0_6)) {
+            return Reply.of(inspection);
+        }
+        List<Long> refundable = IntStream.range(0, checkout.order().legCount())
+                .mapToObj(leg -> checkout.isSold(leg)
+                        ? Math.max(0, orchestrator.refundable().left(id, checkout.sold(leg)))
+                        : 0)
+                .toList();
+        return Reply.of(out -> {
+            inspection.write(out);
+            out.list(refundable, (left, to) -> to.number(left));
+        });
     }
 
     /** It goes by the open calls, since unpacking every open checkout would hold the reactor up in a brownout. */

@@ -3,10 +3,12 @@ package pay.tessaly.engine.leader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Instruction;
@@ -35,6 +37,7 @@ public final class LedgerLeader extends SagaLeader {
     private final LedgerScreen screen;
     private final PayoutQueue queue = new PayoutQueue(context.reactor().loop().nowMs());
     private final Runnable stopMeasuring;
+    private boolean hasOldPayouts = true;
 
     public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {
         super(context, leader, ledger);
@@ -82,6 +85,15 @@ public final class LedgerLeader extends SagaLeader {
         super.tick();
         duties.tick();
         releases.tick();
+        if (hasOldPayouts
+                && ledger.level().atLeast(FeatureLevel.V0_6)
+                && !leader.isDiskNearlyFull()
+                && leader.backlogMs() < Duty.YIELD_AT_BACKLOG_MS) {
+            hasOldPayouts = !ledger.oldPayouts().areIndexed();
+            if (hasOldPayouts) {
+                leader.propose(new LedgerCommand.IndexOldPayouts());
+            }
+        }
     }
 
     @Override

@@ -26,6 +26,7 @@ import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -199,8 +200,14 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
             }
             case Instruction.OfRecovery asked ->
                 reply.accept(asked.query().answer(recovery, sagas, context.history(), context.feed()));
-            case Instruction.Settle(ManualSettlement asked) ->
-                asked.carryOut(sagas, dispatcher, report -> reply.accept(Answer.ok(Reply.of(report)::writeReply)));
+            case Instruction.Settle settle ->
+                settle.asked().carryOut(sagas, dispatcher, report -> {
+                    Act act = settle.act();
+                    if (act != null && settle.asked().isTakenIn(report)) {
+                        leader.propose(ManualSettlement.filing(act, report));
+                    }
+                    reply.accept(Answer.ok(Reply.of(report)::writeReply));
+                });
             case Instruction.Brief(Briefing briefing) -> {
                 dispatcher.briefings().take(briefing, calls.followsLostCluster());
                 reply.accept(OK);

@@ -9,6 +9,7 @@ import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.saga.Act;
 
 /**
  * Tells a shard's leader to do or to note something. Unlike a {@link Query} it has an effect, and unlike a command it isn't
@@ -27,8 +28,12 @@ public sealed interface Instruction extends Encodable {
     /** Says which trace a saga belongs to, for the leader's log. */
     record Trace(String key, String traceId) implements Instruction {}
 
-    /** An operator's word on a call that is stuck. */
-    record Settle(ManualSettlement asked) implements Instruction {}
+    /**
+     * An operator's word on a call that is stuck.
+     *
+     * @param act for the leader to file, in case the node that asks dies first. Since V0_6
+     */
+    record Settle(ManualSettlement asked, @Nullable Act act) implements Instruction {}
 
     /** From the shard's last leader. */
     record Brief(Briefing briefing) implements Instruction {}
@@ -61,7 +66,12 @@ public sealed interface Instruction extends Encodable {
                     order.write(out);
                 }
             }
-            case Settle(ManualSettlement asked) -> asked.write(out.number(51));
+            case Settle settle -> {
+                settle.asked.write(out.number(51));
+                if (settle.act != null) {
+                    settle.act.write(out);
+                }
+            }
             case Brief(Briefing briefing) -> briefing.write(out.number(52));
             case Refused(Briefing.Refusal refusal) -> refusal.write(out.number(53));
             case DateCalls() -> out.number(59);
@@ -76,7 +86,7 @@ public sealed interface Instruction extends Encodable {
             case 41 -> new Cut(BarrierQuery.read(in));
             case 42 -> new OfRecovery(RecoveryQuery.read(in));
             case 43 -> new AdmitAhead(in.text(), in.flag() ? Order.read(in) : null);
-            case 51 -> new Settle(ManualSettlement.read(in));
+            case 51 -> new Settle(ManualSettlement.read(in), in.remaining() == 0 ? null : Act.read(in));
             case 52 -> new Brief(Briefing.read(in));
             case 53 -> new Refused(Briefing.Refusal.read(in));
             case 59 -> new DateCalls();

@@ -45,6 +45,7 @@ public final class Handover implements Splitting {
         if (shard.level().atLeast(Sections.TAGGED_SINCE)) {
             shard.spoiledKeys().write(given::contains, out);
         }
+        shard.heldEvents().handOver(given::contains, out);
     }
 
     @Override
@@ -57,6 +58,9 @@ public final class Handover implements Splitting {
         shard.endFirstLevelAt(positions.firstFrom(in.number()));
         if (written.atLeast(Sections.TAGGED_SINCE)) {
             shard.spoiledKeys().load(in);
+        }
+        if (written.atLeast(FeatureLevel.V0_6)) {
+            shard.heldEvents().load(in);
         }
     }
 

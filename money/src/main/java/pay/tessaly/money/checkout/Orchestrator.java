@@ -48,6 +48,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
     private final Declines declines;
     private final Ownership ownership;
     private final Handover handover;
+    private final HeldEvents heldEvents;
     private final Restoration restoration = new Restoration(this);
     private final SpoiledKeys spoiledKeys = new SpoiledKeys();
     private FeatureLevel level = FeatureLevel.V0_2;
@@ -74,6 +75,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             Supplier<? extends Reconciler> reconciler) {
         handover = new Handover(this, stream);
         this.ownership = ownership;
+        heldEvents = new HeldEvents(this, history);
         checkouts = new Sagas<>(history, Stored.CHECKOUT, Checkout::read);
         refunds = new Sagas<>(history, Stored.REFUND, Refund::read);
         refundable = new Refundable(history);
@@ -245,6 +247,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             legs.recordEnded(checkout, refundable.history());
         }
         checkouts.changed(checkout, context.effects());
+        heldEvents.release(checkout);
     }
 
     private void posted(Outbox.Owed owed, Context context) {
@@ -262,6 +265,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             Refund refund = requireNonNull(refunds.findOpen(Saga.key(entry.checkout(), entry.transfer())));
             if (refund.posted(context.nowMs(), level)) {
                 refunds.changed(refund, context.effects());
+                heldEvents.release(refund);
             }
         }
     }
@@ -361,6 +365,10 @@ public final class Orchestrator implements SagaStateMachine, Part {
 
     public Declines declines() {
         return declines;
+    }
+
+    public HeldEvents heldEvents() {
+        return heldEvents;
     }
 
     public Clawbacks clawbacks() {
@@ -506,6 +514,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             out.list(watchedHolds, (id, to) -> to.text(id)).number(firstLevelEnd);
             spoiledKeys.write(out);
         }
+        heldEvents.write(_ -> true, out);
     }
 
     @Override
@@ -518,6 +527,9 @@ public final class Orchestrator implements SagaStateMachine, Part {
             watchedHolds.addAll(in.list(Decoder::text));
             endFirstLevelAt(in.number());
             spoiledKeys.load(in);
+        }
+        if (level.atLeast(FeatureLevel.V0_6)) {
+            heldEvents.load(in);
         }
     }
 }

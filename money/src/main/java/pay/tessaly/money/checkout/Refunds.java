@@ -10,6 +10,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.RefundTerms.Parts;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.Outcome;
@@ -187,6 +188,16 @@ record Refunds(
         history.append(Stored.FULL_REFUND, FullRefund.key(asked.checkout(), asked.id()), made);
         if (!ids.isEmpty()) {
             restate(checkout.key(), context);
+        } else if (context.level().atLeast(FeatureLevel.V0_6)) {
+            context.effects()
+                    .accepted(new Act(
+                            "full_refund.found_nothing",
+                            checkout.key(),
+                            made.seller(),
+                            asked.id(),
+                            checkout.order().currency(),
+                            0,
+                            asked.note().requester()));
         }
         return show(asked.checkout(), made);
     }

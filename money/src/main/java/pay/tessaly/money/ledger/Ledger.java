@@ -110,6 +110,10 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
             }
             case LedgerCommand.Release(String checkout, String seller) ->
                 pending.release(checkout, seller, nowMs, effects);
+            case LedgerCommand.IndexOldPayouts() -> {
+                oldPayouts().step();
+                yield Verdict.OK;
+            }
             case LedgerCommand.ReleaseDue(int limit) -> {
                 pending.releaseDue(nowMs, limit);
                 yield Verdict.OK;
@@ -359,6 +363,10 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     /** Their keys. Two gateways may give the same id. */
     public Trail payoutsWith(String operation) {
         return Trail.named(history, "op:" + operation);
+    }
+
+    public OldPayouts oldPayouts() {
+        return new OldPayouts(history, this);
     }
 
     /** The ids of a seller's payouts. */

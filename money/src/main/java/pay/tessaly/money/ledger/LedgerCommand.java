@@ -28,6 +28,7 @@ public sealed interface LedgerCommand extends Command {
     int OF_FINANCE = 20;
     int RELEASE = 30;
     int RELEASE_DUE = 31;
+    int INDEX_OLD_PAYOUTS = 39;
 
     record Settle(Outcome outcome) implements LedgerCommand {
         @Override
@@ -172,6 +173,19 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
+    /** One step of {@link OldPayouts}. */
+    record IndexOldPayouts() implements LedgerCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_6;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(INDEX_OLD_PAYOUTS);
+        }
+    }
+
     record OfFinance(FinanceCommand command) implements LedgerCommand {
         @Override
         public FeatureLevel since() {
@@ -222,6 +236,7 @@ public sealed interface LedgerCommand extends Command {
             case WITH_BANK -> new WithBank(OperationRef.read(in));
             case CLOSE -> new Close(in.number());
             case RELEASE -> new Release(in.text(), in.text());
+            case INDEX_OLD_PAYOUTS -> new IndexOldPayouts();
             case RELEASE_DUE -> new ReleaseDue(in.count());
             default -> throw MalformedException.unknown("ledger command", tag);
         };

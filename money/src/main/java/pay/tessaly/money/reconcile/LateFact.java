@@ -25,6 +25,7 @@ import pay.tessaly.money.saga.SagaStateMachine;
  * @param isSilent whether it is the failure of an operation whose saga took only the decline. That saga's event says it all.
  *     In a restored shard it may also await its saga
  * @param funding what the ledger gave back to the sources of a failed capture, or took again for a failed refund. Since V0_6
+ * @param eventFollows whether its event is a later record, as {@link pay.tessaly.money.checkout.HeldEvents} has it
  */
 public record LateFact(
         int shard,
@@ -34,7 +35,8 @@ public record LateFact(
         long bookedAtMs,
         String transfer,
         boolean isSilent,
-        Funding funding)
+        Funding funding,
+        boolean eventFollows)
         implements Encodable {
     /** In the binary form it comes before the transfer, and no id is this long. */
     private static final int SILENT = 126;
@@ -43,6 +45,7 @@ public record LateFact(
     private static final int RETURNED_PAYOUT = 1;
 
     private static final int FUNDING = 2;
+    private static final int EVENT_FOLLOWS = 3;
 
     /** A chargeback and its win may have one id. This then ends the key of the one that is booked second. */
     public static final String TWIN = "#twin";
@@ -174,6 +177,7 @@ public record LateFact(
         TaggedFields.writeIfAny(out)
                 .text(RETURNED_PAYOUT, isFailure ? "" : transfer)
                 .nested(FUNDING, funding.orNull())
+                .flag(EVENT_FOLLOWS, eventFollows)
                 .end();
         out.number(bookedAtMs);
         if (isFailure) {
@@ -186,7 +190,7 @@ public record LateFact(
         int shard = in.count();
         int number = in.count();
         Booked booked = Booked.read(in);
-        TaggedFields fields = TaggedFields.readIfAny(in, FUNDING);
+        TaggedFields fields = TaggedFields.readIfAny(in, EVENT_FOLLOWS);
         String returned = fields.text(RETURNED_PAYOUT);
         long bookedAtMs = in.number();
         boolean isFailure = booked.movement().type().isFailure();
@@ -199,20 +203,25 @@ public record LateFact(
                 bookedAtMs,
                 isFailure ? in.text() : returned,
                 isSilent,
-                Funding.in(fields, FUNDING));
+                Funding.in(fields, FUNDING),
+                fields.flag(EVENT_FOLLOWS));
     }
 
     LateFact announced(String seller, long nowMs) {
         var named = new Booked(booked.movement(), booked.checkout(), seller, booked.gateway());
-        return new LateFact(shard, series, number, named, nowMs, transfer, false, funding);
+        return new LateFact(shard, series, number, named, nowMs, transfer, false, funding, false);
     }
 
     LateFact with(Funding shares) {
-        return new LateFact(shard, series, number, booked, bookedAtMs, transfer, isSilent, shares);
+        return new LateFact(shard, series, number, booked, bookedAtMs, transfer, isSilent, shares, eventFollows);
+    }
+
+    LateFact withEventToFollow() {
+        return new LateFact(shard, series, number, booked, bookedAtMs, transfer, isSilent, funding, true);
     }
 
     private LateFact at(GatewayNumber gateway) {
         var placed = new Booked(booked.movement(), "", "", gateway);
-        return new LateFact(shard, series, number, placed, bookedAtMs, transfer, isSilent, funding);
+        return new LateFact(shard, series, number, placed, bookedAtMs, transfer, isSilent, funding, eventFollows);
     }
 }

@@ -31,6 +31,7 @@ import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
@@ -396,8 +397,19 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
 
     private void record(Booked fact, int gateway, String transfer, boolean isSilent, Funding funding, long nowMs) {
         lateFacts++;
-        var listed = new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent, funding);
-        long position = history.append(Stored.LATE_FACT, listed.newKey(gateway, history, books.shard()), listed);
+        var listed = new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent, funding, false);
+        String key = listed.newKey(gateway, history, books.shard());
+        boolean isHeld = !isSilent
+                && !fact.checkout().isEmpty()
+                && books instanceof CheckoutBooks checkouts
+                && checkouts
+                        .shard()
+                        .heldEvents()
+                        .holdIfEarly(
+                                transfer.isEmpty() ? fact.checkout() : Saga.key(fact.checkout(), transfer),
+                                fact.seller(),
+                                out -> listed.write(out.text(key)));
+        long position = history.append(Stored.LATE_FACT, key, isHeld ? listed.withEventToFollow() : listed);
         history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }
 

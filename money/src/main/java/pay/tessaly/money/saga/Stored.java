@@ -49,6 +49,9 @@ public final class Stored {
     public static final int LATER_SEARCH = 71;
     public static final int SPARE_OPERATION = 72;
 
+    /** The key and value of a late fact whose own record is no event. */
+    public static final int LATE_FACT_EVENT = 79;
+
     public static final int HANDOVER = 90;
     public static final int COPIED_POSITIONS = 91;
 

@@ -90,8 +90,14 @@ public sealed interface LedgerQuery extends Encodable {
             }
             case Payouts(String seller, long from, int limit) ->
                 ledger.payoutsOf(seller).page(from, limit, link -> payout(ledger, Saga.key(seller, link.text())));
-            case PayoutsWith(String operation, int limit) ->
-                ledger.payoutsWith(operation).page(Trail.NONE, limit, link -> payout(ledger, link.text()));
+            case PayoutsWith(String operation, int limit) -> {
+                Reply page = ledger.payoutsWith(operation).page(Trail.NONE, limit, link -> payout(ledger, link.text()));
+                boolean lacksOld = !ledger.oldPayouts().areIndexed();
+                yield out -> {
+                    page.writeReply(out);
+                    out.flag(lacksOld);
+                };
+            }
             case TotalsAtEndOf(long day) -> Reply.of(out -> Journal.writeTotals(journal.shardTotalsAtEndOf(day), out));
             case Period(long fromMs, long toMs, long position) ->
                 Reply.of(journal.quarterHours().between(fromMs, toMs, position));

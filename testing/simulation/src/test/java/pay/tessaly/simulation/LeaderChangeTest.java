@@ -129,6 +129,28 @@ class LeaderChangeTest {
         assertThat(tookMs(replies.getFirst())).isBetween(4900L, 6000L);
     }
 
+    @Test
+    void aWaitWhoseAnswerIsLostWithAConnectionEndsSoon() {
+        found(1, 3, 1 << 20);
+        world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 1000, \"p99\": 1001}}"));
+        Machine asked = heir();
+        List<Reply> replies = new ArrayList<>();
+        world.client().call(asked, "PUT", "/v1/checkouts/c?wait=8&until=authorized", HOLD, replies::add);
+        time.passMs(800);
+        world.wires()
+                .censorWith((_, to, packet) ->
+                        Censor.without(packet, each -> to == asked && each.type() == Message.Type.ANSWER));
+        time.passMs(600);
+        leader().resetConnections();
+        world.wires().censorWith((_, _, packet) -> packet);
+        assertThat(replies).isEmpty();
+        time.passMs(1000);
+
+        assertThat(replies)
+                .singleElement()
+                .matches(reply -> reply.text("status").equals("authorized"));
+    }
+
     private void found(long seed, int nodes, int segmentBytes) {
         time = new Timeline(seed, null);
         world = new World(time, new Shape(nodes, 0, 1, 1, 1, segmentBytes, 86_400_000, 0));

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.reconcile.Trade;
+import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -77,6 +79,44 @@ class AuditFeedTest {
         expect(
                 "POST /v1/reconciliation/breaks/" + id + "/resolve {'resolution':'write_off','note':'r'}",
                 "break.resolved " + id);
+    }
+
+    @Test
+    void writesThatMoveNothing() {
+        send("PUT /v1/checkouts/c " + HOLD);
+        send("POST /v1/checkouts/c/capture?wait=2 ");
+        send("PUT /v1/checkouts/c/refunds/r {'seller':'s','amount':1000}");
+        assertThat(news()).containsExactly("refund.created r by admin");
+
+        expect("PUT /v1/checkouts/c/full-refunds/rest {}", "full_refund.found_nothing rest");
+        send("POST /v1/checkouts/c/redrive ");
+        assertThat(news()).containsExactly("checkout.redriven c by admin");
+    }
+
+    @Test
+    void anOperatorsWordWhoseNodeDiesBeforeItHearsBack() {
+        send("PUT /v1/checkouts/c?wait=2&until=authorized " + HOLD);
+        JsonNode call = world.client().get("/v1/checkouts/c/timeline");
+        Machine asked = world.machines().stream()
+                .filter(each -> !each.leads(call.path("shard").asInt()))
+                .findFirst()
+                .orElseThrow();
+        world.wires()
+                .censorWith((_, to, packet) ->
+                        Censor.without(packet, message -> to == asked && message.type() == Message.Type.ANSWER));
+        world.client()
+                .call(
+                        asked,
+                        "POST",
+                        "/v1/stuck-calls/settle",
+                        "{\"outcome\": \"succeeded\", \"reference\": %s, \"gateway_operation\": %s}"
+                                .formatted(
+                                        call.at("/operations/0/reference"), call.at("/operations/0/gateway_operation")),
+                        _ -> {});
+        time.passMs(300);
+        asked.kill();
+
+        assertThat(news()).singleElement().asString().startsWith("call.settled_as_succeeded");
     }
 
     @Test

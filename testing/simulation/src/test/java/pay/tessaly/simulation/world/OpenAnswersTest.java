@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.store.Enabling;
 
@@ -26,20 +25,6 @@ class OpenAnswersTest {
                 .toList();
         assertThat(repeats.stream().map(each -> api.await(each).status()).distinct())
                 .doesNotContain(429);
-    }
-
-    @Test
-    @ExpectedToFail(value = "list-repeats-in-a-split", withExceptions = AssertionError.class)
-    void aSearchThatIsPagedAcrossASplitRepeatsNothing() {
-        ApiWorld api = new ApiWorld();
-        IntStream.range(0, 30).forEach(number -> api.takes(ORDER.replace("/c?", "/c" + number + '?')));
-        String search = "GET /v1/search/checkouts?shopper=u";
-        String next = api.takes(search + "&limit=20").text("next");
-        api.takes("PUT /v1/cluster/checkout-shards {'count':4}");
-        api.time.passMs(30_000);
-
-        assertThat(api.takes(search + "&after=" + next).body().path("checkouts").size())
-                .isEqualTo(10);
     }
 
     @Test
@@ -63,20 +48,5 @@ class OpenAnswersTest {
         world.machines().forEach(Machine::destroy);
         ArchiveOperator operator = new ArchiveOperator(world);
         operator.start(operator.takeOver(() -> {}), 3);
-    }
-
-    @Test
-    @ExpectedToFail(value = "old-data-gives-short-answers", withExceptions = AssertionError.class)
-    void aPayoutFromBeforeTheUpgradeIsFound() {
-        ApiWorld api = new ApiWorld(3, FeatureLevel.V0_4);
-        api.takes(ORDER);
-        api.takes("PUT /v1/sellers/s/payouts/p?wait=5 {'currency':'USD','amount':9}");
-        api.upgrade();
-
-        assertThat(api.takes("GET /v1/search/payouts?gateway_operation="
-                                + api.world.gateway().operations().getLast().id())
-                        .body()
-                        .path("payouts"))
-                .hasSize(1);
     }
 }

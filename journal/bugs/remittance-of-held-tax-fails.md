@@ -1,6 +1,6 @@
-# passing-tax-fails-a-remittance
+# remittance-of-held-tax-fails
 
-**Found by** a model's reading of the code.
+**Found by** a model's reading of the code, and a model-run test of the operator's tools.
 
 **How it showed.** A remittance of tax that was held all along was saved as `failed`, if a sale and its refund were
 posted while it was being decided.

@@ -1,0 +1,90 @@
+package pay.tessaly.money.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.payout.Payout;
+import pay.tessaly.money.reconcile.Booked;
+import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Stored;
+
+/** Indexes the payouts and returns from before V0_5, in one pass over the history. Its place is kept there too. Since V0_6. */
+public record OldPayouts(ShardHistory history, Ledger ledger) {
+    private static final String PLACE = "!old-payouts";
+
+    /** Most are entries, and passing these takes a millisecond or two. */
+    private static final int MAX_STEP_RECORDS = 20_000;
+
+    private static final int MAX_STEP_PAYOUTS = 200;
+
+    private static final long OVER = 0;
+
+    /** Without a place, it tries the first step. That ends at once in a ledger that began with 0.5 or later. */
+    public boolean areIndexed() {
+        ShardHistory.Item place = history.find(PLACE);
+        List<Runnable> found = new ArrayList<>();
+        return place == null
+                ? scan(0, found) == OVER && found.isEmpty()
+                : place.value().number() == OVER;
+    }
+
+    void step() {
+        if (!areIndexed()) {
+            ShardHistory.Item place = history.find(PLACE);
+            List<Runnable> found = new ArrayList<>();
+            long next = scan(place == null ? 0 : place.value().number(), found);
+            found.forEach(Runnable::run);
+            history.append(Stored.LATE_FACT_INDEX, PLACE, out -> out.number(next));
+        }
+    }
+
+    /** Returns where to go on. */
+    private long scan(long from, List<Runnable> found) {
+        long[] next = {OVER};
+        int[] left = {MAX_STEP_RECORDS};
+        var _ = history.scan(from, item -> {
+            // No release before 0.5 kept quarter hours.
+            if (item.kind() == Stored.QUARTER_HOUR) {
+                return false;
+            }
+            if (left[0]-- == 0 || found.size() == MAX_STEP_PAYOUTS) {
+                next[0] = item.position();
+                return false;
+            }
+            if (item.kind() == Stored.PAYOUT) {
+                Payout payout = Payout.read(item.key(), item.value());
+                found.add(() -> index(payout.step().operation(), payout.key()));
+            } else if (item.kind() == Stored.LATE_FACT) {
+                LateFact fact = LateFact.read(item.value());
+                if (fact.transfer().isEmpty()) {
+                    found.add(() -> indexIfReturn(fact.booked()));
+                }
+            }
+            return true;
+        });
+        return next[0];
+    }
+
+    private void indexIfReturn(Booked fact) {
+        if (fact.movement().type() == Movement.Type.PAYOUT_RETURN) {
+            keysWith(fact.movement().parent()).stream()
+                    .filter(key -> Saga.ownerOf(key).equals(fact.seller()))
+                    .findFirst()
+                    .ifPresent(key -> index(fact.movement().id(), key));
+        }
+    }
+
+    private void index(String operation, String key) {
+        if (!keysWith(operation).contains(key)) {
+            ledger.index(operation, key);
+        }
+    }
+
+    private List<String> keysWith(String operation) {
+        List<String> keys = new ArrayList<>();
+        ledger.payoutsWith(operation).forEach(link -> keys.add(link.text()));
+        return keys;
+    }
+}
