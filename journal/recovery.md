@@ -133,4 +133,7 @@ That is read once the lost cluster's last request must show, 65 s after the prom
 
 A hold in the backup is looked up only when a call, its deadline or a row of the feed concerns it, also after `--finish`. So the first call on it gets 503.
 
-Stored 500s set two more limits. If the backup is older than the gateway's keys, each delays its payment by about 35 s. And a refund that is sent again after the resume fails if the lost cluster had spent more than eight keys on it.
+If the backup is older than the gateway's keys, each stored 500 delays its payment by about 35 s.
+
+The 65 s are more than the promised minute, and can't be less. A void that the lost cluster sent just before the promotion may take effect 30 s later and show 2 s after that, and both bounds are doubled for safety.
+A checkout that is read sooner could be sold and then undone. That wait is thus part of the fault, as a pending operation is.

@@ -8,6 +8,6 @@
 
 **Fix.** Until the resume it searches again each second, four times in all, and goes by the first result. A 503 after 3 s was the other idea, but at a slower gateway nothing could then be sent again.
 
-**Cost.** Up to four searches for each such request. From the resume to the finish there is still only one, so a client may have to repeat its request.
+**Cost.** Up to four searches for each such request. After the resume, the era tells a resent request from a new one. Only a new one has a single search, so that a slow gateway isn't swamped.
 
-**Test.** `ResentTooSoonTest.aRequestWhoseSearchIsDroppedIsStillAnswered`.
+**Test.** `ResentTooSoonTest.aRequestWhoseSearchIsDroppedIsStillAnswered` and `soIsOneThatComesAfterTheResume`.

@@ -7,6 +7,9 @@ It got 422, or was booked in full, so that the seller kept money that the win ha
 
 **Cause.** The gateway has no trace of an allocation, and one can be repeated only once its chargeback is booked. By then the win is booked too, so the two came in the opposite order.
 
-**Fix.** Until the resume, an allocation counts as made before the wins that were booked since the restore. The leg remembers how much of those has undone no allocation yet.
+**Fix.** The leg remembers how much was won since the restore and has undone no allocation yet. Release 0.5 took every repeated allocation to have come before those wins, and so undid part of one that had come after.
+Since 0.6 such a repeat gets 409 `order_unknown` until it says how much was still disputed when it was first made. A flag for before or after wouldn't do, since a dispute can be won in parts.
 
-**Test.** The suite `carts-restore`, and its planted bug `lost-allocation-ignores-win`.
+**Cost.** Finance must look that amount up.
+
+**Test.** `LostAllocationTest`, the suite `carts-restore`, and its planted bug `lost-allocation-ignores-win`.

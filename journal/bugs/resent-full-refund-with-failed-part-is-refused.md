@@ -9,6 +9,6 @@ A part that was declined, and booked before its full refund, did the same.
 
 **Fix.** The rule counts what came back from the part itself as refunded. It still starts no part once any exists, so a repeat pays nothing more.
 
-**Cost.** It waits for the level of 0.5. Money that became refundable in another way, as by a dispute that was won afterwards, still gives 409: nothing tells that from [a smaller refund with a part's id](full-refund-adopts-a-refund.md).
+**Cost.** It waits for the level of 0.5. A dispute that was won afterwards counts as having come back too, and since 0.6 a part's terms tell it from [a smaller refund with its id](full-refund-adopts-a-refund.md).
 
-**Test.** `ResentFullRefundTest.oneWhosePartFailedLateComesBackToo` and `andOneWhoseDeclinedPartIsBookedFirst`.
+**Test.** `ResentFullRefundTest.oneWhosePartFailedLateComesBackToo`, `andOneWhoseDisputeWasWonAfterIt` and `andOneWhoseDeclinedPartIsBookedFirst`.

@@ -6,6 +6,8 @@
 
 **Cause.** The gateway has no record of a request that the books refused, nor of those details.
 
-**Fix.** **It is open.** Nothing that survives has them, unless the cluster has a synchronous archive. The [era](../recovery.md#refusing-in-both-histories) keeps the repeat of such a request from moving money. Refusing every read of an unknown id would avoid the 404, but for good and for new ids too, so it wasn't built.
+**Fix.** The 404 said that there was no such payment, which the cluster can't know. Its code is now `maybe_lost`, unless the read names the present [era](../recovery.md#refusing-in-both-histories). The era also keeps its repeat from moving money.
 
-**Test.** `UntracedTest.aPayoutThatFailedStillReadsSo` is expected to fail.
+**The rest is open, and has no fix.** Nothing that survives has the first answer, unless the cluster has a synchronous archive. A 503 would be a wait that never ends. Refusing to show a recovered payment at all, because its version or date may differ, would hide money that has moved.
+
+**Test.** `RestoredDetailsTest.whatMayBeLostIsNotSaidNeverToHaveExisted`. `UntracedTest.aPayoutThatFailedStillReadsSo` is expected to fail.

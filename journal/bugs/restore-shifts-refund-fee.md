@@ -13,8 +13,12 @@ But a declined refund already leaves such totals, and the `rounding_*` entries e
 
 The feed has no metadata, so a refund that is booked from its row takes a search first (`LostTerms`). Whether a request has the terms is stored with the refund, since a key must keep its request across an upgrade.
 
-**Cost.** About 30 bytes in each refund's request. Refunds of 0.4 have no terms, and behave as before.
+**Cost.** About 30 bytes in each refund's request. Refunds of 0.4 have no terms. They get their fees again only if they are sent again in their first order, as the manual asks.
+Nothing that survives has that order, and refusing to book a refund that was paid would overstate the seller's balance by all of it, to save one minor unit.
 A refund that is made anew now has another body under its old key, which caused [`restored-refund-meets-its-used-key`](restored-refund-meets-its-used-key.md).
+
+**A capture that failed late** still shifted a fee in 0.5. Its failure is booked first and takes the leg's whole fee back, and only a share in proportion was set free for the refund. Since 0.6 the whole sale is, within the command:
+`RestoredDetailsTest.aRefundKeepsItsFeeThoughItsCaptureFailedAfterIt`.
 
 **Why the entries and `finished_at` keep the time of the recovery.** A restored cluster answers reads from its first second, and learns of the refund only after its promotion. By then it may have given a closed statement for
 any period up to the present. An entry with the old time would change that statement, and [a period that has ended never changes](../closed-periods.md). It would also break the order by time in which statements search the journal.

@@ -9,7 +9,7 @@ A pending refund that a lagging search hid read `failed`, although the gateway h
 Leaving the time out wouldn't do, since the fee, the tax and the name of the API key can differ too.
 
 **Fix.** A refund that starts in a restored shard is marked, and treated like [the capture of a restored leg](restored-leg-with-new-terms-is-declined.md). A rejection gives its key up, a search must show that nothing was made,
-and the next attempt skips the first eight keys. The rejection now counts as a sign that the lost cluster's copy ran, so that search needs a witness, as after a stored error.
+and the next attempt [skips the keys that may be used](resent-refund-fails-after-eight-keys.md). The rejection now counts as a sign that the lost cluster's copy ran, so that search needs a witness, as after a stored error.
 
 **What failed.** The first version searched at once, and refunded twice in the test with a search that is 15 minutes behind. The feed vouched for it, since a pending refund has no row, and no canary was old enough to be due.
 It now waits twice the promised lag. A second refund then needs a search that is over a minute behind, and shows the latest operations that the leader knows.

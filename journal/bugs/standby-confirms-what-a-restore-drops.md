@@ -10,14 +10,11 @@ take-over dropped them all.
 **Fix.** A standby refuses every write whose route doesn't declare `SERVES_IN_STANDBY`.
 
 The first version also refused step 3 of the manual after a trailing archive's restore, as a later model-run test found.
-A cluster that is known to have lost history therefore takes an admin's and finance's writes. Another restore of it
-needs that step again anyway.
-
-So this is **open** for a trailing archive, and
-`OpenAnswersTest.aTrailingArchivesStandbyConfirmsNothingThatAnotherTakeOverDrops` is expected to fail. Moving that step
-behind the promotion would end it.
+The second let such a cluster take an admin's and finance's writes, which brought the bug back for it. It refuses them
+again now, and the manual has that step behind the promotion. Nothing is risked by that, since no money moves and no
+suspended credential works until later steps.
 
 **Cost.** Nodes of a lossless standby can be drained or removed only after its promotion, and it takes no backup.
 
 **Test.** `RouteRulesTest.aStandbyRefusesEveryWriteButThoseThatItNeeds`, and
-`GatewayResourceTest.oneThatATrailingArchiveLacksIsAddedAgainBeforeThePromotion`.
+`GatewayResourceTest.oneThatATrailingArchiveLacksIsAddedAgainAfterThePromotion`.

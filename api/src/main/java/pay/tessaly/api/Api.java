@@ -9,7 +9,6 @@ import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.metrics.Meters;
-import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 
@@ -85,8 +84,7 @@ public final class Api {
         }
         if (!exchange.isRead()
                 && !route.has(Route.Trait.SERVES_IN_STANDBY)
-                && StandbySetting.isOn(exchange.placement())
-                && !preparesRecovery(exchange, access)) {
+                && StandbySetting.isOn(exchange.placement())) {
             String why = "the cluster was restored, and waits for `tpay promote`";
             throw access == Route.Access.ADMIN ? new Problem(409, "not_promoted", why) : Problem.unavailable(why);
         }
@@ -99,12 +97,6 @@ public final class Api {
             var _ = Requesters.of(exchange);
         }
         route.handler().accept(exchange);
-    }
-
-    /** After a restore that has lost history, an operator repeats the lost changes before the promotion, and would after another. */
-    private static boolean preparesRecovery(Exchange exchange, Route.Access access) {
-        return (access == Route.Access.ADMIN || access == Route.Access.FINANCE)
-                && RecoveryStage.of(exchange.placement()) == RecoveryStage.STANDBY;
     }
 
     private static Route find(Exchange exchange, RouteTree<RequestLog.Counted> templates, Keyring keys) {

@@ -31,6 +31,7 @@ import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.admission.PendingWrites;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -470,7 +471,18 @@ public final class Exchange {
     }
 
     private void refuse(Problem problem) {
-        refuse(problem, problem.toResponse());
+        Problem shown = problem.status() == 404
+                        && isRead()
+                        && route != null
+                        && route.route().access() == Route.Access.READ
+                        && mayConcernLostHistory()
+                ? problem.afterLoss()
+                : problem;
+        refuse(shown, shown.toResponse());
+    }
+
+    private boolean mayConcernLostHistory() {
+        return Era.mayBeBeforeLoss(placement(), request.headers().get(Problem.ERA_HEADER));
     }
 
     private void refuse(Problem problem, Response response) {

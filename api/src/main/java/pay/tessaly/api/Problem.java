@@ -142,6 +142,11 @@ public final class Problem extends RuntimeException {
                         409,
                         "parts_unknown",
                         "the restore lost what this full refund took; send each refund of its first answer as a single one, with its id and amount, and then send this again");
+            case ORDER_UNKNOWN ->
+                new Problem(
+                        409,
+                        "order_unknown",
+                        "the restore lost whether this came before a win of its dispute; give `disputed`, the amount that was still disputed when it was first made");
             case HOLD_IN_DOUBT ->
                 new Problem(
                         409,
@@ -164,6 +169,13 @@ public final class Problem extends RuntimeException {
                         "the cluster was restored, and its books don't allow this yet; send it again once the lost sales are back");
             case OK -> throw new IllegalArgumentException("not a problem");
         };
+    }
+
+    /** As a cluster that has lost history gives it to a read. It can't say that something never existed. */
+    Problem afterLoss() {
+        return code.equals("not_found")
+                ? new Problem(404, "maybe_lost", getMessage() + " now, but a restore may have lost one")
+                : this;
     }
 
     int status() {

@@ -21,8 +21,8 @@ public final class EraRoutes {
 
     /** Whether the request may be made although the cluster has no record of it. */
     static boolean saysItIsNew(Exchange exchange) {
-        String era = Era.of(exchange.placement());
-        return era.isEmpty() || era.equals(exchange.request().headers().get(Problem.ERA_HEADER));
+        return !Era.mayBeBeforeLoss(
+                exchange.placement(), exchange.request().headers().get(Problem.ERA_HEADER));
     }
 
     /** Until the finish, an id that is new to one process may be another's old one, so no client may guess. */

@@ -49,8 +49,8 @@ import pay.tessaly.money.saga.Verdict;
 public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rulesIfUntraced) implements PaymentWrites {
     private static final long SEARCH_AGAIN_MS = 1000;
 
-    /** Afterwards every new payment is searched for, and repeats would swamp a slow gateway. */
-    private static final int SEARCHES_BEFORE_RESUME = 4;
+    /** A new payment gets one, since repeats for each would swamp a slow gateway. */
+    private static final int SEARCHES_FOR_RESENT = 4;
 
     public ResentPayments(Function<Reactor, Gateways> gateways) {
         this(gateways, () -> {});
@@ -323,7 +323,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         searchUntilAnswered(
                 exchange,
                 ref,
-                stage.hasResumed() ? 1 : SEARCHES_BEFORE_RESUME,
+                EraRoutes.saysItIsNew(exchange) ? 1 : SEARCHES_FOR_RESENT,
                 (GatewayResult gatewayResult, List<GatewayOperation> found) -> exchange.run(() -> {
                     if (found.isEmpty() && (!isOutwaited || gatewayResult != GatewayResult.Nothing.NOT_FOUND)) {
                         throw Problem.unavailable(

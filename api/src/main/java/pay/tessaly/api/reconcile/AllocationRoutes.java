@@ -39,14 +39,15 @@ public final class AllocationRoutes {
     private AllocationRoutes() {}
 
     private static void allocate(Exchange exchange) {
-        Fields body = exchange.body(Set.of("fee", "tax", "platform_share"));
+        Fields body = exchange.body(Set.of("fee", "tax", "platform_share", "disputed"));
+        long disputed = body.whole("disputed", 1, Split.MAX_AMOUNT, 0);
         long fee = body.whole("fee", 0, Split.MAX_AMOUNT, 0);
         long tax = body.whole("tax", 0, Split.MAX_AMOUNT, 0);
         var moved = new Split(fee + tax + body.whole("platform_share", 0, Split.MAX_AMOUNT, 0), fee, tax);
         if (moved.amount() == 0) {
             throw Problem.invalid("fee, tax and platform_share", "must add up to at least 1");
         }
-        exchange.requireLevel(FeatureLevel.V0_5);
+        exchange.requireLevel(disputed == 0 ? FeatureLevel.V0_5 : FeatureLevel.V0_6);
         findChargeback(exchange, fact -> {
             Movement chargeback = fact.movement();
             exchange.key().limits().require(chargeback.currency(), moved.amount());
@@ -59,10 +60,14 @@ public final class AllocationRoutes {
                     moved,
                     Requesters.of(exchange),
                     0);
-            boolean wasLost = !RecoveryStage.of(exchange.placement()).hasResumed();
+            if (disputed > chargeback.amount()) {
+                throw body.invalid("disputed", "must be at most the chargeback's amount");
+            }
+            boolean wasLost = !RecoveryStage.of(exchange.placement()).hasResumed()
+                    || (disputed > 0 && RecoveryStage.hasOutwaited(exchange.placement()));
             exchange.write(
                     ownerOf(fact, exchange),
-                    wasLost ? new RestorationCommand.Reallocate(asked) : new CheckoutCommand.Allocate(asked),
+                    wasLost ? new RestorationCommand.Reallocate(asked, disputed) : new CheckoutCommand.Allocate(asked),
                     _ -> showOncePosted(exchange, fact, POLLS));
         });
     }

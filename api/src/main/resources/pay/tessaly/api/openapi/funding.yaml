@@ -38,6 +38,7 @@ schemas:
       fee: {$ref: Part}
       tax: {$ref: Part}
       platform_share: {$ref: PlatformShare}
+      disputed: {type: integer, minimum: 1, description: "For one that a restore lost: how much of the chargeback hadn't been won back when it was first made."}
   Allocation:
     type: object
     required: [checkout, gateway_operation, currency, fee, tax, platform_share, key, created_at]

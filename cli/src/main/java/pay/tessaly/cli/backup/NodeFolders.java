@@ -31,14 +31,16 @@ final class NodeFolders {
 
     private final Path folder;
     private final Map<String, String> addresses;
+    private final boolean acceptsThree;
     private final long clusterId = new SecureRandom().nextLong(1, Long.MAX_VALUE >> 12);
 
     /** @param addresses the new nodes by name; if there are none, the old nodes' names and addresses are used */
-    NodeFolders(Path folder, Map<String, String> addresses) throws IOException {
+    NodeFolders(Path folder, Map<String, String> addresses, boolean acceptsThree) throws IOException {
         this.folder = Files.exists(folder)
                 ? folder.toRealPath()
                 : folder.toAbsolutePath().normalize();
         this.addresses = addresses;
+        this.acceptsThree = acceptsThree;
     }
 
     long clusterId() {
@@ -53,7 +55,13 @@ final class NodeFolders {
     /** Throws now what {@link #write} would throw about the folder or the nodes. */
     void check(Placement old) throws IOException {
         requireFree();
-        var _ = new Refounding(old, clusterId, members(old), Map.of());
+        Placement planned = new Refounding(old, clusterId, members(old), Map.of()).placement();
+        if (!acceptsThree
+                && planned.shards().getLast().replicas()
+                        < old.shards().getLast().replicas()) {
+            throw CommandFailure.misuse(
+                    "the cluster had five replicas of each shard, which need five nodes; name more, or give --three-replicas");
+        }
         if (members(old).stream().map(Member::address).distinct().count()
                 < members(old).size()) {
             throw CommandFailure.misuse("two nodes have the same address");

@@ -54,6 +54,7 @@ public final class Restore {
     }
 
     Placement into(NodeFolders folders) throws IOException {
+        folders.check(manifest.placement());
         Path work = folders.beside(".partial");
         if (!Files.exists(work.resolve(WORK_MARK))) {
             Backup.requireNew(work);

@@ -58,10 +58,16 @@ public final class RestoreCommand implements Callable<Integer> {
                     "Restore an archive whose newest objects are gone for good. It then needs a backup's recovery.")
     private boolean acceptsLoss;
 
+    @Option(
+            names = "--three-replicas",
+            description =
+                    "Restore a cluster that had five replicas on fewer than five nodes. It then has three for good.")
+    private boolean acceptsThree;
+
     @Override
     public Integer call() throws IOException {
         try {
-            NodeFolders folders = new NodeFolders(folder, nodes);
+            NodeFolders folders = new NodeFolders(folder, nodes, acceptsThree);
             if (source.matches("[a-z0-9]+:/.*")) {
                 fromArchive(source, folders);
             } else if (holdsArchives(Path.of(source))) {
@@ -92,6 +98,8 @@ public final class RestoreCommand implements Callable<Integer> {
             System.out.printf("This archive isn't complete, and may lack what came after %s.%n", restored.lacksAfter());
             if (takesOver) {
                 explainRecovery(placement, restored.lacksAfter());
+                System.out.println(
+                        "It takes those changes only after `tpay promote`, since it has no archive until then.");
                 System.out.println(
                         "The seal doesn't stop an old node that can't reach the store, so replace the gateways' keys too.");
                 return;

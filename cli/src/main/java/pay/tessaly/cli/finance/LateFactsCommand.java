@@ -1,6 +1,7 @@
 package pay.tessaly.cli.finance;
 
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
 import pay.tessaly.client.Paths;
@@ -41,11 +42,18 @@ public final class LateFactsCommand extends RemoteCommand implements Callable<In
                             names = "--platform-share",
                             paramLabel = "MINOR_UNITS",
                             description = "What the platform bears beside them.")
-                    long platformShare)
+                    long platformShare,
+            @Option(
+                            names = "--disputed",
+                            paramLabel = "MINOR_UNITS",
+                            description =
+                                    "For one that a restore lost: what was still disputed when it was first made.")
+                    @Nullable
+                    Long disputed)
             throws InterruptedException {
         output.object(remote().call(
                         "PUT",
                         Paths.path("/v1/late-facts/{}/allocation", id),
-                        Remote.fields("fee", fee, "tax", tax, "platform_share", platformShare)));
+                        Remote.fields("fee", fee, "tax", tax, "platform_share", platformShare, "disputed", disputed)));
     }
 }

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.shard.ShardKinds;
 
 /** Uses two backups that release 0.2.2 took of one cluster. Their manifests list no files. */
 class RestoreTest {
@@ -74,7 +80,30 @@ class RestoreTest {
         assertThat(volume).isNotEmptyDirectory();
     }
 
+    @Test
+    void nodesWithOneAddressAreRefused() throws IOException {
+        var folders = new NodeFolders(folder.resolve("restored"), Map.of("a", "h:1", "b", "h:1", "c", "h:2"), false);
+
+        assertThatThrownBy(() -> new Restore(folder.resolve("latest")).into(folders))
+                .hasMessageContaining("same address");
+    }
+
+    @Test
+    void fiveReplicasBecomeThreeOnlyIfThatIsAccepted() throws IOException {
+        List<Member> five = IntStream.range(0, 5)
+                .mapToObj(each -> new Member("n" + each, "h:" + (each + 1), "", ShardKinds.ALL, 1, Member.State.ACTIVE))
+                .toList();
+        Placement old = new Founding(
+                        5, new Founding.Replicas(5, 5), List.of(new Founding.Kind(ShardKinds.LEDGER, 1, 0)))
+                .place(1, five);
+        Map<String, String> three = Map.of("a", "h:1", "b", "h:2", "c", "h:3");
+
+        assertThatThrownBy(() -> new NodeFolders(folder.resolve("restored"), three, false).check(old))
+                .hasMessageContaining("--three-replicas");
+        new NodeFolders(folder.resolve("restored"), three, true).check(old);
+    }
+
     private void restore() throws IOException {
-        new Restore(folder.resolve("latest")).into(new NodeFolders(folder.resolve("restored"), Map.of()));
+        new Restore(folder.resolve("latest")).into(new NodeFolders(folder.resolve("restored"), Map.of(), false));
     }
 }

@@ -1,6 +1,7 @@
 package pay.tessaly.engine.recovery;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
 
 /**
@@ -18,6 +19,12 @@ public final class Era {
     /** Empty until such a resume. A restore that loses nothing keeps it. */
     public static String of(Placement placement) {
         return placement.settings().getOrDefault(SETTING, "");
+    }
+
+    /** Whether a request that names this era, or none, may be about something that a restore lost. */
+    public static boolean mayBeBeforeLoss(Placement placement, @Nullable String named) {
+        return !RecoveryStage.of(placement).hasResumed()
+                || !(of(placement).isEmpty() || of(placement).equals(named));
     }
 
     /** How long it has lasted. It is 0 if that isn't known. */

@@ -252,7 +252,7 @@ public final class Checkout implements Saga {
         Step step = requireNonNull(steps.find(kind, leg));
         HiddenUndoing.settled(this, kind, step);
         if (kind == Kind.CAPTURE && step.isOpen()) {
-            steps.skipLostKeys(leg, context.nowMs());
+            steps.skipLostKeys(leg, context);
         }
         if (leg != NO_LEG && steps.reversal(leg).isReduced()) {
             context.clawbacks().review(this, leg, false, context);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
@@ -175,9 +176,18 @@ public final class CheckoutSteps {
     }
 
     /** A capture's key is all that keeps it from being made twice, so this waits for the proof that it never was. */
-    void skipLostKeys(int leg, long nowMs) {
-        while (order.manualCapture() && skipsVoidKeys && capture(leg).attempt() <= VOID_KEYS_SKIPPED) {
-            capture(leg).open(nowMs);
+    void skipLostKeys(int leg, Context context) {
+        if (order.manualCapture() && skipsVoidKeys && capture(leg).attempt() <= VOID_KEYS_SKIPPED) {
+            skipLostKeys(capture(leg), context);
+        }
+    }
+
+    static void skipLostKeys(Step step, Context context) {
+        if (context.level().atLeast(FeatureLevel.V0_6)) {
+            step.openBeyondLostKeys(context.nowMs());
+        }
+        while (step.attempt() <= VOID_KEYS_SKIPPED) {
+            step.open(context.nowMs());
         }
     }
 

@@ -187,15 +187,16 @@ public final class Clawbacks {
     }
 
     Reply allocate(ChargebackAllocation asked, Context context) {
-        return allocate(asked, false, context);
+        return allocate(asked, false, 0, context);
     }
 
     /**
      * A chargeback is allocated once. Only what its seller still bears can be moved.
      *
-     * @param wasLost a restore has lost it, so it came before any win or failure that has been booked since
+     * @param wasLost a restore has lost it, so it came before any failure that has been booked since
+     * @param disputed see {@link RestorationCommand.Reallocate}. Below V0_6 a lost one came before every such win
      */
-    Reply allocate(ChargebackAllocation asked, boolean wasLost, Context context) {
+    Reply allocate(ChargebackAllocation asked, boolean wasLost, long disputed, Context context) {
         ShardHistory.Item known = refundable.history().find(asked.key());
         if (known != null) {
             ChargebackAllocation first = ChargebackAllocation.read(known.value());
@@ -209,8 +210,14 @@ public final class Clawbacks {
         LegBalance balance = refundable.find(asked.checkout(), asked.seller());
         Split moved = asked.moved();
         long mostWon = asked.chargeback() - balance.openDisputes.unwonOf(asked.chargeback(), 0);
-        long won = wasLost ? Math.min(mostWon, balance.past(context).wonUnallocated()) : 0;
-        long whole = wasLost ? asked.chargeback() : balance.unwonOf(asked.chargeback(), context.level());
+        long wonSince = wasLost ? Math.min(mostWon, balance.past(context).wonUnallocated()) : 0;
+        long open = balance.unwonOf(asked.chargeback(), context.level());
+        long most = Math.min(asked.chargeback(), open + wonSince);
+        if (wonSince > 0 && disputed == 0 && context.level().atLeast(FeatureLevel.V0_6)) {
+            return Verdict.ORDER_UNKNOWN;
+        }
+        long whole = disputed == 0 ? most : Math.clamp(disputed, most - wonSince, most);
+        long won = whole - (most - wonSince);
         var standing = new Reallocations.Standing(moved, whole, balance.captureFailed ? 0 : whole - won);
         long borne = wasLost
                 ? whole

@@ -179,8 +179,8 @@ public final class Refund extends OneStepSaga {
         if (!step.settle(outcome, context.nowMs())) {
             return false;
         }
-        while (step.isOpen() && mayHaveLostKey()) {
-            step.open(context.nowMs());
+        if (step.isOpen() && mayHaveLostKey()) {
+            CheckoutSteps.skipLostKeys(step, context);
         }
         if (step.hasSucceeded()) {
             pay(context);

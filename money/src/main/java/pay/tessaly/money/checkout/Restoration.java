@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.journal.Split;
@@ -108,8 +109,8 @@ public final class Restoration implements Encodable {
             case RestorationCommand.Resubmit(String id, Order order, Origin origin) ->
                 shard.submit(id, order, origin, shard.checkouts().find(id), true, context);
             case RestorationCommand.Relocate found -> GatewayMoves.relocate(found, shard, context);
-            case RestorationCommand.Reallocate(ChargebackAllocation asked) ->
-                shard.clawbacks().allocate(asked, true, context);
+            case RestorationCommand.Reallocate(ChargebackAllocation asked, long disputed) ->
+                shard.clawbacks().allocate(asked, true, disputed, context);
             case RestorationCommand.Confirm(String id) -> confirm(id, context);
             case RestorationCommand.BookRefund refund -> book(refund, context);
             case RestorationCommand.RefundToSources refund -> shard.refunding().askWithoutCard(refund.asked(), context);
@@ -241,7 +242,11 @@ public final class Restoration implements Encodable {
             return shard.refunding().ask(named, new Refund.Lost.Shown(shown.terms()), false, context);
         }
         Split replacements = setAside(checkout, leg, lack);
-        shard.clawbacks().makeRoom(checkout, leg, card, funding, context);
+        // A failure has taken the leg's whole fee and tax, and a share of those might not cover the refund's own.
+        boolean needsAll = context.level().atLeast(FeatureLevel.V0_6)
+                && shard.refundable().find(checkout.key(), sold.seller()).captureFailed;
+        shard.clawbacks()
+                .makeRoom(checkout, leg, needsAll ? sold.card() : card, needsAll ? sold.funding() : funding, context);
         Reply started = shard.refunding().ask(named, new Refund.Lost.Shown(shown.terms()), false, context);
         boolean wasMade = trace.wasMade() || hasFailed;
         if (wasMade && started instanceof Refund refund) {

@@ -80,11 +80,15 @@ public sealed interface RestorationCommand extends Command {
         }
     }
 
-    /** An allocation that finance repeats before the resume. */
-    record Reallocate(ChargebackAllocation asked) implements RestorationCommand {
+    /**
+     * An allocation that finance repeats before the resume.
+     *
+     * @param disputed how much of the chargeback hadn't been won back when it was first made, or 0 if that isn't stated
+     */
+    record Reallocate(ChargebackAllocation asked, long disputed) implements RestorationCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_5;
+            return disputed == 0 ? FeatureLevel.V0_5 : FeatureLevel.V0_6;
         }
 
         @Override
@@ -161,7 +165,8 @@ public sealed interface RestorationCommand extends Command {
                 order.write(origin.writeIfKnown(out.number(1)).text(id));
             case Relocate(String id, GatewayNumber gateway, GatewaySet abandoned) ->
                 abandoned.write(out.number(9).text(id).number(gateway.number()));
-            case Reallocate(ChargebackAllocation asked) -> asked.write(out.number(4));
+            case Reallocate(ChargebackAllocation asked, long disputed) ->
+                asked.write(disputed == 0 ? out.number(4) : out.number(11).number(disputed));
             case Confirm(String id) -> out.number(10).text(id);
             case BookRefund refund -> refund.writeFields(out.number(2));
             case RefundToSources refund -> refund.asked.write(out.number(3));
@@ -179,7 +184,10 @@ public sealed interface RestorationCommand extends Command {
                 yield new Resubmit(in.text(), Order.read(in), origin);
             }
             case 9 -> new Relocate(in.text(), GatewayNumber.of(in.count()), GatewaySet.read(in));
-            case 4 -> new Reallocate(ChargebackAllocation.read(in));
+            case 4, 11 -> {
+                long disputed = tag == 4 ? 0 : in.number();
+                yield new Reallocate(ChargebackAllocation.read(in), disputed);
+            }
             case 10 -> new Confirm(in.text());
             case 2 -> BookRefund.read(in);
             case 3 ->

@@ -8,6 +8,9 @@ import pay.tessaly.base.Text;
 
 /** One gateway operation that a saga needs, and how far it has got. It is a view of one of the saga's {@link Steps}. */
 public final class Step implements Encodable {
+    private static final int FIRST_DATED_ATTEMPT = 100_000_000;
+    private static final int DATED_ATTEMPTS = 400_000_000;
+
     private final Steps all;
     private final int at;
 
@@ -27,6 +30,12 @@ public final class Step implements Encodable {
         all.set(at, Steps.OPEN, attempt() + 1);
         all.setExtra(at, Steps.DELAY_MS, nowMs - all.usualSinceMs);
         all.setExtra(at, Steps.WITHHELD, withheldNext());
+    }
+
+    /** Opens an attempt whose key no cluster can have used before this time, however many it went through. */
+    public void openBeyondLostKeys(long nowMs) {
+        all.set(at, Steps.OPEN, FIRST_DATED_ATTEMPT + Math.floorMod(nowMs / 100, DATED_ATTEMPTS));
+        open(nowMs);
     }
 
     /** Lowers the amount of later attempts. An open one keeps its own, since its key may have been used. */

@@ -43,7 +43,9 @@ public enum Verdict implements Reply {
     /** After a restore: a cancel of the hold may have been lost. */
     HOLD_IN_DOUBT,
     /** A leg has a capture with the same terms, from another request, and neither has an id. */
-    REPEAT_OR_SECOND_PARCEL;
+    REPEAT_OR_SECOND_PARCEL,
+    /** After a restore: an allocation may have come before or after a win of its dispute. */
+    ORDER_UNKNOWN;
 
     public static final List<Verdict> ALL = List.of(values());
 

@@ -264,9 +264,27 @@ final class Cart {
         goOn();
     }
 
+    /** No cart wins a dispute before it has allocated it. */
+    private long chargebackOf(Call allocation) {
+        return world.gateway().operations().stream()
+                .filter(each -> each.id().equals(allocation.reply.text("gateway_operation")))
+                .findFirst()
+                .orElseThrow()
+                .amount();
+    }
+
     private void resend(Call call, String target, Consumer<Reply> then) {
         send(call.method, target, call.body.toString(), reply -> {
-            if (reply.text("code").equals("parts_unknown") && order.findValue("funding") != null) {
+            if (reply.text("code").equals("order_unknown")) {
+                send(
+                        call.method,
+                        target,
+                        ((ObjectNode) call.body)
+                                .deepCopy()
+                                .put("disputed", chargebackOf(call))
+                                .toString(),
+                        then);
+            } else if (reply.text("code").equals("parts_unknown") && order.findValue("funding") != null) {
                 time.count("full refunds sent again by their parts", 1);
                 resendParts(
                         call.reply.body().path("refunds").iterator(),

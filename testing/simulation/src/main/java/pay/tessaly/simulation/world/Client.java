@@ -44,9 +44,12 @@ public final class Client {
     }
 
     private String eraOf(String method, String target) {
-        return method.equals("PUT") && !claimsAllAreNew
-                ? firstSentIn.computeIfAbsent(target.split("\\?", 2)[0], _ -> presentEra())
-                : presentEra();
+        String path = target.split("\\?", 2)[0];
+        if (method.equals("PUT")) {
+            firstSentIn.computeIfAbsent(path, _ -> presentEra());
+        }
+        String first = firstSentIn.get(path);
+        return first == null || claimsAllAreNew ? presentEra() : first;
     }
 
     private String presentEra() {

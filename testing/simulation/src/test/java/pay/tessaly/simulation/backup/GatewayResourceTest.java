@@ -236,7 +236,7 @@ class GatewayResourceTest {
     }
 
     @Test
-    void oneThatATrailingArchiveLacksIsAddedAgainBeforeThePromotion() {
+    void oneThatATrailingArchiveLacksIsAddedAgainAfterThePromotion() {
         Enabling.atOnce(world);
         world.client().await("PUT", Enabling.PATH, Enabling.waiting(false));
         time.passMs(15_000);
@@ -249,9 +249,11 @@ class GatewayResourceTest {
         operator.start(operator.takeOver(() -> {}), 3);
         assertThat(world.client().await("GET", "/v1/gateways/c", "").status()).isEqualTo(404);
 
+        assertThat(put("/v1/gateways/c", CardGateway.resourceOf(2)).text("code"))
+                .isEqualTo("not_promoted");
+        new RestoreSteps(world).promote();
         assertThat(put("/v1/gateways/c", CardGateway.resourceOf(2)).status()).isEqualTo(200);
         new RestoreSteps(world).nameGateways("gateway-1", "b", "c");
-        new RestoreSteps(world).promote();
         sell("x", methods("c t"));
         time.passMs(120_000);
         assertThat(whereabouts(checkout("x"))).isEqualTo("completed at c");

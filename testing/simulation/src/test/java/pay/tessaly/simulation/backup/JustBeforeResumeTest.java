@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -36,6 +37,32 @@ class JustBeforeResumeTest {
         shop.call("PUT", path, body);
 
         assertThatResumeWaitsForPayout();
+    }
+
+    @Test
+    void oneThatOverlapsTheResumeWaitsForThePendingPayouts() {
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(SLOW_BANK);
+        List<String> pending = new ArrayList<>();
+        shop.world.gateway().onCall((_, request) -> {
+            if (request.target().equals("/v1/payouts")) {
+                pending.add(request.headers().get("idempotency-key"));
+            }
+        });
+        shop.call("PUT", SCHEDULE, EVERY_MINUTE);
+        shop.world.time().passMs(130_000);
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        shop.call("PUT", SCHEDULE, EVERY_MINUTE);
+        shop.world.time().passMs(70_000);
+        shop.steps.nameKnownGateways();
+        shop.steps.require("pending", "{\"references\": [\"" + pending.getFirst() + "\"]}");
+        shop.steps.openPayouts();
+        shop.world.time().passMs(70_000);
+
+        assertThat(shop.payable("a")).isZero();
+        assertThat(shop.made(OperationType.PAYOUT)).hasSize(1);
     }
 
     /** It is asked for again as soon as it is refused. */

@@ -113,7 +113,7 @@ class RejectedAfterRestoreTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "80, false", "80, true"})
+    @CsvSource({"1, false", "1, true", "80, false", "80, true", "900, false"})
     void aRefundThatMetStoredErrorsIsMadeAnew(int failingS, boolean isFinished) {
         shop.sell("c", "a");
         shop.backUp();

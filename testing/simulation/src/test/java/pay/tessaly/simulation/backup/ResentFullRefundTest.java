@@ -9,12 +9,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 
 /** A refund of all that remains, from after the backup, which its client sends again until it has an answer. */
@@ -227,6 +229,32 @@ class ResentFullRefundTest {
         finish();
         assertThat(refundAll().number("amount")).isEqualTo(2000);
         assertThat(refunded()).containsExactly(1000L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_4", "V0_5", "V0_6"})
+    void andOneWhoseDisputeWasWonAfterIt(FeatureLevel lost) {
+        shop = new Shop(lost);
+        shop.sell("c", "a");
+        shop.backUp();
+        String capture = shop.made(OperationType.CAPTURE).getFirst().id();
+        shop.world
+                .gateway()
+                .control("POST", "/sim/chargebacks", "{\"operation\": \"%s\", \"amount\": 300}".formatted(capture));
+        shop.world.time().passMs(15_000);
+        assertThat(refundAll().number("amount")).isEqualTo(700);
+        shop.failLate(OperationType.REFUND);
+        String chargeback = shop.made(OperationType.CHARGEBACK).getFirst().id();
+        shop.world
+                .gateway()
+                .control("POST", "/sim/chargeback-reversals", "{\"operation\": \"%s\"}".formatted(chargeback));
+        shop.world.machines().forEach(Machine::upgrade);
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        shop.steps.book();
+
+        assertThat(refundAll().number("amount")).isEqualTo(700);
+        assertThat(shop.call("GET", PATH, "").status()).isEqualTo(200);
     }
 
     @Test

@@ -33,6 +33,25 @@ class ResentTooSoonTest {
     }
 
     @Test
+    void soIsOneThatComesAfterTheResume() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.refund("c", "a", 2000);
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        List<Reply> replies = new ArrayList<>();
+        shop.world
+                .client()
+                .call("PUT", "/v1/checkouts/c/refunds/r", "{\"seller\": \"a\", \"amount\": 2000}", replies::add);
+        shop.world.time().passMs(500);
+        shop.world.gateway().setWeather(Weather.INSTANT);
+        shop.world.time().passMs(1000);
+
+        assertThat(replies).map(reply -> reply.text("code")).containsExactly("old_era");
+    }
+
+    @Test
     void aReleaseWaitsForItsCheckoutsLookUp() {
         String order = """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok",

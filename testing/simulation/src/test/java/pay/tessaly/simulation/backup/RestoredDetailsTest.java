@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.simulation.world.Timeline;
 import tools.jackson.databind.JsonNode;
 
@@ -86,6 +87,39 @@ class RestoredDetailsTest {
 
         assertThat(details()).isEqualTo(before);
         assertThat(shop.payable("a")).isEqualTo(900 - 10 + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefundKeepsItsFeeThoughItsCaptureFailedAfterIt(boolean isSaleLost) {
+        if (isSaleLost) {
+            shop.backUp();
+        }
+        shop.call("PUT", "/v1/checkouts/c?wait=5", SALE);
+        if (!isSaleLost) {
+            shop.backUp();
+        }
+        List<Long> fees = List.of(refund("first"), refund("second"));
+        shop.failLate(OperationType.CAPTURE);
+        long payable = shop.payable("a");
+        shop.restoreAndPromote();
+        shop.call("PUT", "/v1/checkouts/c?wait=5", SALE);
+        shop.steps.await("can_resume");
+
+        assertThat(List.of(refund("second"), refund("first")).reversed()).isEqualTo(fees);
+        assertThat(shop.payable("a")).isEqualTo(payable);
+    }
+
+    @Test
+    void whatMayBeLostIsNotSaidNeverToHaveExisted() {
+        shop.backUp();
+        shop.payOut("a", "p", 5);
+        shop.restoreAndPromote();
+        assertThat(shop.call("GET", "/v1/sellers/a/payouts/p", "").text("code")).isEqualTo("maybe_lost");
+        shop.steps.resume("{}");
+        assertThat(shop.call("GET", "/v1/sellers/a/payouts/p", "").text("code")).isEqualTo("maybe_lost");
+        assertThat(shop.call("GET", "/v1/sellers/a/payouts/new", "").text("code"))
+                .isEqualTo("not_found");
     }
 
     /** The restored ledger answers for ended periods before it knows of the refund, and those answers must stand. */

@@ -28,7 +28,6 @@ class OpenAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "standby-confirms-what-a-restore-drops", withExceptions = AssertionError.class)
     void aTrailingArchivesStandbyConfirmsNothingThatAnotherTakeOverDrops() {
         ApiWorld api = new ApiWorld();
         Client client = api.world.client();
