@@ -82,7 +82,7 @@ class PaymentCommandsIT {
     @Test
     void aStuckCallIsListedAndOnlyATrueWordSettlesIt() throws Exception {
         try (Tpay slow = Tpay.start(
-                folder, BUY.formatted("stuck", "tok_slow_capture", "s-9:500").split(" "))) {
+                folder, BUY.formatted("stuck", "tok_stuck_capture", "s-9:500").split(" "))) {
             SmallCluster.await(
                     "the capture is pending",
                     () -> tpay(0, "stuck list --for 0")
@@ -162,7 +162,7 @@ class PaymentCommandsIT {
     @Test
     void theExitStatusTellsDeclinedFromUnsettled() throws Exception {
         assertThat(tpay(1, BUY.formatted("no", "tok_decline", "s-3:100"))).contains("authorization_declined");
-        assertThat(tpay(3, BUY.formatted("slow", "tok_slow_capture", "s-3:100 --wait 1")))
+        assertThat(tpay(3, BUY.formatted("slow", "tok_stuck_capture", "s-3:100 --wait 1")))
                 .contains("slow is saved, and still");
         assertThat(tpay(0, "checkout stuck --for 0")).containsPattern("slow .* gateway_");
         assertThat(tpay(0, "checkout timeline slow")).contains("Waiting for");

@@ -14,6 +14,8 @@ enum Magic {
     ERROR,
     /** Captures stay pending for {@link #SLOW_CAPTURE_US}. */
     SLOW_CAPTURE,
+    /** Captures stay pending for good. */
+    STUCK_CAPTURE,
     /** The authorization needs its shopper to pass a 3-D Secure challenge. */
     CHALLENGE;
 
@@ -28,6 +30,7 @@ enum Magic {
             case "tok_timeout" -> TIMEOUT;
             case "tok_error" -> ERROR;
             case "tok_slow_capture" -> SLOW_CAPTURE;
+            case "tok_stuck_capture" -> STUCK_CAPTURE;
             case "tok_3ds" -> CHALLENGE;
             default -> NONE;
         };

@@ -162,7 +162,7 @@ final class Writes {
         public @Nullable Response finish() {
             Operation operation = book.log.get(handle);
             book.endFirstCall(operation, failed, worker.nowUs());
-            if (pending) {
+            if (pending && operation.magic() != Magic.STUCK_CAPTURE) {
                 decideLater(operation, reference());
             }
             if (unanswered) {
@@ -186,6 +186,6 @@ final class Writes {
     }
 
     private static boolean isSlow(OperationType type, Operation ofFamily) {
-        return type == OperationType.CAPTURE && ofFamily.magic() == Magic.SLOW_CAPTURE;
+        return type == OperationType.CAPTURE && (ofFamily.magic() == Magic.SLOW_CAPTURE || ofFamily.magic() == Magic.STUCK_CAPTURE);
     }
 }
