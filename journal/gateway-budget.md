@@ -86,7 +86,7 @@ After that, seeds 4001 to 4040 of `payout-run`, `pending-payouts`, `waiting-crow
   and the queue, the slow start, the backlog of an outage and the scheduler's meters stay.
 - **The rule of admission has four paces:** the leased rate, a slow lane's, the node's own lately, and its best before an outage. A gateway that is silent, or has refused nothing, shows no rate.
 - **More nodes than calls a second.** While such a rate is used up, [calls wait for the owner](bugs/many-nodes-overrun-small-gateway.md).
-- **Reads of the feed and checks of identity are outside the budget.** Queueing the feed's reads ahead of the polls passed 9 seeds of `declared-rate`. It wasn't kept, since at a small gateway they could take the polls' whole share. They need a lane of their own.
+- **Reads of the feed** count [only against a declared rate](bugs/declared-rate-is-exceeded.md).
 - **Under a declared rate every call takes the node's lock and queue.** That wasn't timed.
 
 ## What is admitted
@@ -105,5 +105,5 @@ When the budget is short, the less urgent work is refused first:
 
 Captures leave first, then authorizations, then voids, refunds and payouts. None is overtaken for more than 5 s. Polls of pending operations get from 5% to a quarter of the rate, and those of payouts up to another quarter.
 
-Where no rate is known, the same rule uses the pace that the gateway has shown. So all work but checkouts starts slowly, from 30 calls a second on each node, and a slow refund or payout service
+Where no rate is known, the same rule uses the pace that the gateway has shown. So all work but checkouts starts slowly, from [36 open calls](bugs/burst-of-refunds-ends-late.md), and a slow refund or payout service
 gets only as much as it has lately been settling. While calls go unanswered, the backlog is kept to 12 s of the best recent pace.

@@ -1,6 +1,6 @@
 # burst-of-refunds-ends-late
 
-**Fixed once the gateway has a declared rate, or has taken a refund among its refusals.** **Found by** a model-run simulation, which followed a lead from [limited-refunds-wait-minutes](limited-refunds-wait-minutes.md).
+**Found by** a model-run simulation, which followed a lead from [limited-refunds-wait-minutes](limited-refunds-wait-minutes.md).
 
 **How it showed.** A gateway took one refund a second, and 20 a second were asked for. In 6 seeds of 12, up to 75 ended over a minute after they were accepted. At a node without checkouts, some were late in most seeds even at three a second.
 
@@ -10,9 +10,11 @@
 
 **Cost.** After an overload in which most refunds or payouts were refused, a node may allow only six open ones for up to 30 s.
 
-**What is left without a declared rate.** A node accepts 225 refunds from a gateway that has shown no limit. If they come in one burst, no answer is back yet, and at one a second 140 of 200 end late. A smaller window would refuse such a burst at every healthy gateway, so that wasn't done.
-A node without checkouts also still had 21 to 50 late at one a second, where it had 61 to 141.
+**A burst before any answer.** A node accepted 225 refunds from a gateway that had shown no limit, and at one a second 140 of 200 ended late. Now the cluster opens 36 calls of a kind until that kind has shown a pace, and
+each success makes room for about seven more. That holds for payouts, cancels and captures too. The small window alone took 13 of 200 refunds at a healthy gateway. So the asked node keeps the unsaved request for up to a second, and asks again: all 200 are then taken.
+
+That costs refusals where a burst meets a gateway whose answers take over half a second. A service that takes fewer than 36 calls in a minute can still make the first ones late: nothing shows that before a call has been accepted.
 
 **With a declared `refund_rate` or `rate`,** the [budget](../gateway-budget.md) accepts only what can end in time, from the first refund on.
 
-**Tests.** In `StuckPaymentsTest`: `theirLimitShowsThoughNewRefundsTakeEachTurnAtFirst` and `theirLimitShowsAtANodeWithoutCheckouts`. With a declared rate, `refundsThatComeBeforeTheirDeclaredLimitShowsEndInTime`. Without one, `refundsThatComeBeforeTheirLimitShowsEndInTime` is expected to fail.
+**Tests.** In `StuckPaymentsTest`: `theirLimitShowsThoughNewRefundsTakeEachTurnAtFirst` and `theirLimitShowsAtANodeWithoutCheckouts`. With a declared rate, `refundsThatComeBeforeTheirDeclaredLimitShowsEndInTime`. Without one, `refundsThatComeBeforeTheirLimitShowsEndInTime`, and `aBurstOfRefundsIsTakenWholeAtAGatewayWithRoom`.

@@ -1,6 +1,6 @@
 # passed-shoppers-wait-minutes
 
-**Fixed once the gateway has a declared rate, or has shown its limit.** **Found by** a model-run test of the sagas.
+**Fixed, unless the gateway's rate falls while the shoppers wait.** **Found by** a model-run test of the sagas.
 
 **How it showed.** At a gateway of 200 calls a second, a sale's shoppers were all challenged and passed 40 s later. Their captures then took minutes.
 
@@ -18,8 +18,22 @@ has met the limit. One seed without a crash took only 309; we didn't find out wh
 
 **Cost.** After a burst of refusals that was no limit, a shop with many waiting shoppers gets 429 for most orders that allow a challenge, for about half a minute. At the limit, shoppers who walk away hold their places until they expire. For 35 s a new leader also counts some shoppers who had just passed.
 
-**What is left without a declared rate.** A gateway that has refused a node nothing has shown it no limit. Shoppers who were accepted until then may be too many for it. Counting only on the pace that it has shown would refuse shoppers at every idle gateway, so that wasn't done.
-Once they are accepted, no order of calls can help. For example, 1,000 unreported passes need a read and a capture each, and the gateway then takes 20 calls a second: 100 s. Until that moment it has answered just as an unlimited one would.
+**A crowd that gathers below the limit.** A gateway that has refused nothing has shown no limit. With shoppers who came at a fifth of its rate, 657 of 1,200 were late. Counting only on the pace that it has shown would refuse shoppers at every idle gateway.
+So `PaceTrial` makes it show more: while a crowd grows, its challenges are read at one and a half times the pace that their captures will need. Refusals of those reads bound the crowd.
+
+| Step | Late at 20 calls a second | At 100, with 10 legs |
+| --- | --- | --- |
+| Before | 137 of 300 | 657 of 1,200 |
+| Trial reads alone. They only got a limit of their own | 57 of 225 | 650 of 1,200 |
+| That limit bounds the crowd | 57 of 225 | 0 |
+| The trial goes on after a burst of refusals, whose hint is never under 50 | 3 of 123 | 0 |
+| It runs ahead of the crowd by half | 0 | 0 |
+
+Short trials at each doubling would cost fewer reads, but the nodes' trials wouldn't coincide, and the limit is on their sum. The cost is up to one read a second for every 20 calls that a growing crowd will need, unless the node has lately
+settled as many. A gateway that limits only reads now bounds the crowd too. A declared rate ends both.
+
+**No fix exists for a rate that falls.** 1,000 unreported passes need a read and a capture each, and the gateway then takes 20 calls a second: 100 s. Voids would need as many calls. Until that moment it has answered just as an unlimited one would,
+and any rate may fall to nothing, so only refusing every shopper would do.
 
 A planned hand-over could leave a pass unreported too. `aRefusedCaptureDoesNotWaitBehindTheNextCrowd` met that in 2 seeds of 10, the two in which the shard went back to its preferred leader during the passes. One or two shoppers
 who passed at that moment were still waiting a minute later. The old leader answered such a callback and never committed it. With the leaders in place the test passed 20 seeds, and with refused captures
@@ -27,4 +41,4 @@ at the end of the queue it had 263 to 307 late. The lost callback was [a bug of 
 
 **With a declared `rate`,** the [budget](../gateway-budget.md) bounds the crowd from the first shopper on. Its owner also watches for bursts in place of `RefusalBursts`, so one node's refusals count for all.
 
-**Tests.** `GatewayBudgetTest.aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeADeclaredLimitShowedEndsInTime`. Without a declared rate, `aCrowdFromBeforeTheLimitShowedEndsInTime` is expected to fail.
+**Tests.** `GatewayBudgetTest.aBurstOfRefusalsThatBringsNoLimitBoundsTheCrowdAndSteadyStraysDoNot`, `ShopperDeadlinesTest.onlyAsManyShoppersAreTakenAsCanAllPassAtOnce`, `aRefusedCaptureDoesNotWaitBehindTheNextCrowd`, and `aCrowdFromBeforeADeclaredLimitShowedEndsInTime`. Without a declared rate, `aCrowdThatGathersBelowTheLimitEndsInTime`. `aCrowdFromBeforeTheLimitShowedEndsInTime`, in which the rate falls, is expected to fail.

@@ -1,6 +1,6 @@
 # unreported-pass-is-found-late
 
-**Fixed, but for a crowd from before the limit showed.** **Found by** a model's reading of this project's manual and journal.
+**Fixed, unless the gateway's rate falls while a crowd waits.** **Found by** a model's reading of this project's manual and journal.
 
 **How it showed.** While the gateway was at its rate limit, a pass with no callback and no `resume` could take minutes to be found.
 

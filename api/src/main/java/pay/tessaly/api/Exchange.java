@@ -47,6 +47,9 @@ public final class Exchange {
     private static final Answer AT_CAPACITY = Answer.overloaded(Answer.AT_CAPACITY);
     private static final Response AT_CAPACITY_RESPONSE = Problem.of(AT_CAPACITY).toResponse();
 
+    private static final Answer PACE_NOT_SHOWN = Answer.overloaded(Answer.PACE_NOT_SHOWN);
+    private static final long FIRST_WAIT_FOR_PACE_MS = 100;
+    private static final long MAX_WAIT_FOR_PACE_MS = 1000;
     private static final long CONFIRMATION_POLL_MS = 25;
 
     private final Reactor reactor;
@@ -236,7 +239,13 @@ public final class Exchange {
                     newWork.failed(reactor.loop().nowMs() - sentMs);
                 }
             }
-            if (answer instanceof Answer.Refused) {
+            long waitedMs = reactor.loop().nowMs() - startedMs;
+            if (answer.equals(PACE_NOT_SHOWN) && 2 * waitedMs < MAX_WAIT_FOR_PACE_MS) {
+                reactor.loop()
+                        .schedule(
+                                Math.max(FIRST_WAIT_FOR_PACE_MS, waitedMs),
+                                () -> run(() -> write(shard, command, then)));
+            } else if (answer instanceof Answer.Refused) {
                 // At a slow gateway most requests end here, so nothing is thrown.
                 refuse(Problem.of(answer));
             } else {

@@ -139,6 +139,12 @@ final class NodeGateways {
         return watch == null ? fresh : watch.guard(place, reactor, fresh);
     }
 
+    private HttpGateway.Endpoint inTurn(int place, Reactor reactor) {
+        HttpGateway.Endpoint link = links.to(place, reactor);
+        return (request, timeoutMs, then) ->
+                budgets.at(place).enqueueAside(reactor.loop(), () -> link.send(request, timeoutMs, then));
+    }
+
     /** Feeds have clients of their own, so that a large page never holds up a payment's call. The list grows with the roster. */
     List<Settlements> feedsOn(Reactor reactor) {
         return feedsByReactor.computeIfAbsent(
@@ -149,7 +155,7 @@ final class NodeGateways {
                                 guarded(
                                         place,
                                         reactor,
-                                        new Guarded.Gateway(links.to(place, reactor), reactor.bulkhead())),
+                                        new Guarded.Gateway(inTurn(place, reactor), reactor.bulkhead())),
                                 links.flags().key(),
                                 reactor.loop()::schedule,
                                 feedSorter,

@@ -10,6 +10,9 @@ public sealed interface Answer extends Encodable {
 
     String AT_CAPACITY = "the cluster is at its capacity";
 
+    /** The gateway's next answers may end it, so it is worth asking again at once. */
+    String PACE_NOT_SHOWN = "the card gateway has yet to show how many such calls it takes";
+
     record Ok(byte[] bytes) implements Answer {
         public Decoder body() {
             return new Decoder(bytes);

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
@@ -102,7 +103,11 @@ public final class Budgets implements Topic<CallCounts> {
                 absent.addAll(asked);
                 result.answered().forEach(absent::remove);
                 callAbsent();
-                Lease most = declared.apply(place);
+                Lease most = declared.apply(place)
+                        .times(
+                                mayAbsentLead()
+                                        ? Math.max(1.0, nodes) / members().size()
+                                        : 1);
                 neededMs = result.answer().sum(most.limitsAny() ? Count.SENT : Count.REFUSED, Priority.ALL) > 0
                         ? nowMs
                         : neededMs;
@@ -114,6 +119,16 @@ public final class Budgets implements Topic<CallCounts> {
                 Lease next = waits ? lease : own.next(result.answer(), nodes, areMost(nodes), nowMs - lastMs, most);
                 loop.schedule(Math.max(0, nowMs + ROUND_MS - loop.nowMs()), () -> run(own, next, nowMs));
             });
+        }
+
+        /** They may be cut off and not dead, and then go on spending their part of a declared rate. */
+        boolean mayAbsentLead() {
+            return absent.size() > 1
+                    && view.newest().shards().stream()
+                            .anyMatch(shard -> IntStream.range(0, shard.replicas())
+                                            .filter(replica -> absent.contains(shard.node(replica)))
+                                            .count()
+                                    >= shard.majority());
         }
 
         void callAbsent() {

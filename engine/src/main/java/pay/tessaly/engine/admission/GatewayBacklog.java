@@ -15,6 +15,9 @@ final class GatewayBacklog {
     /** While calls go unanswered, the backlog is kept to what the gateway can do in this time once it is back. */
     private static final double MAX_OUTAGE_BACKLOG_S = 12;
 
+    /** So many of one lane may be open in the whole cluster before it has shown a pace. They end in time even at one a second. */
+    private static final double FIRST_CALLS = 36;
+
     /** A few calls that are stuck are no outage. */
     private static final int STRAY_OVERDUE_CALLS = 16;
 
@@ -23,10 +26,13 @@ final class GatewayBacklog {
     private final CallCounts totals = new CallCounts();
 
     /** Calls of work that is admitted but not committed. Some never open, so the count fades. */
-    private final List<DecayingRate> reserved = rateOfEach();
+    private final List<DecayingRate> reserved = rateOfEach(1000);
 
-    private final List<DecayingRate> settled = rateOfEach();
-    private final List<DecayingRate> sent = rateOfEach();
+    /** The same, fading so soon that requests which open no call can't use up the first calls. */
+    private final List<DecayingRate> justReserved = rateOfEach(100);
+
+    private final List<DecayingRate> settled = rateOfEach(1000);
+    private final List<DecayingRate> sent = rateOfEach(1000);
     private final DecayingRate peakSettled = new DecayingRate(100_000);
     private double latencyS;
     private double callsPerCheckout = 5;
@@ -34,12 +40,12 @@ final class GatewayBacklog {
     private long open;
     private long overdue;
 
-    private static List<DecayingRate> rateOfEach() {
-        return Priority.ALL.stream().map(_ -> new DecayingRate(1000)).toList();
+    private static List<DecayingRate> rateOfEach(long windowMs) {
+        return Priority.ALL.stream().map(_ -> new DecayingRate(windowMs)).toList();
     }
 
     void pass(long elapsedMs) {
-        List.of(reserved, settled, sent).forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
+        List.of(reserved, justReserved, settled, sent).forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
         peakSettled.pass(hasOverdueCalls() ? 0 : elapsedMs);
     }
@@ -49,6 +55,7 @@ final class GatewayBacklog {
         double settledPerS = 0;
         for (Priority each : Priority.ALL) {
             reserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
+            justReserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
             settled.get(each.ordinal()).add((double) counts.get(Count.SETTLED, each));
             sent.get(each.ordinal()).add((double) counts.get(Count.SENT, each));
             settledPerS += settled.get(each.ordinal()).perS();
@@ -67,6 +74,7 @@ final class GatewayBacklog {
             callsPerCheckout += (calls - callsPerCheckout) / checkoutsSeen;
         }
         reserved.get(lane.ordinal()).add(lane == Priority.AUTHORIZATION ? 1 : calls);
+        justReserved.get(lane.ordinal()).add(calls);
     }
 
     /** How many calls are to come from those of this lane that are reserved, and from {@code more} of them. */
@@ -80,6 +88,10 @@ final class GatewayBacklog {
 
     double sentPerS(Priority lane) {
         return sent.get(lane.ordinal()).perS();
+    }
+
+    double peakPerS() {
+        return peakSettled.perS();
     }
 
     double latencyS() {
@@ -113,6 +125,13 @@ final class GatewayBacklog {
             room -= each == lane || isOut(Priority.AUTHORIZATION) ? owed(each) : calls(each, totals.get(ACTIVE, each));
         }
         return room;
+    }
+
+    /** Like {@link #roomAtPace}, but it counts on next to nothing that the lane hasn't shown. */
+    double roomAtShownPace(Priority lane, double waitS, int nodes) {
+        return Math.max(FIRST_CALLS / nodes, settled.get(lane.ordinal()).perS() * (latencyS + waitS))
+                - Math.floor(justReserved.get(lane.ordinal()).count())
+                - (double) totals.get(ACTIVE, lane);
     }
 
     /** How many more would wait no longer than this, if the lane took no more than it does now. This is a slow start. */

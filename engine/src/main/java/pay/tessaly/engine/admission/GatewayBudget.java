@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.admission.CallCounts.Count;
 
 /**
@@ -37,6 +38,12 @@ public final class GatewayBudget {
     private static final double RUN_STARTED_PER_S = 150;
     private static final double RUN_GAIN = 1.5;
 
+    /** The most of a declared rate that goes to requests which belong to no payment. Of a tiny one they get half, since proofs need one a second. */
+    private static final double ASIDE_SHARE = 0.2;
+
+    /** A limit takes seconds to learn, in which a crowd grows on. */
+    private static final double TRIAL_LEAD = 1.5;
+
     private static final long DRAIN_MS = 5;
 
     /** A node that needs an owner, and has heard of none for this long, becomes it. */
@@ -55,6 +62,7 @@ public final class GatewayBudget {
             .map(work -> new TokenBucket(work == Work.CHECKOUT ? 1 : BURST_S))
             .toList();
     private final TokenBucket runTokens = new TokenBucket(1);
+    private final TokenBucket trialTokens = new TokenBucket(0.25);
     private final DecayingRate grantedToRuns = new DecayingRate(1000);
     private Lease lease;
     private CallCounts unreported = new CallCounts();
@@ -68,6 +76,7 @@ public final class GatewayBudget {
 
     private long heardMs = Long.MIN_VALUE;
     private long updatedMs;
+    private double nextAsideMs = Double.NEGATIVE_INFINITY;
     private boolean draining;
     private volatile int queuedLanes;
     private volatile boolean strained;
@@ -78,6 +87,8 @@ public final class GatewayBudget {
         this.declared = declared;
         this.findOwner = findOwner;
         updatedMs = nowMs;
+        trialTokens.setRate(0);
+        trialTokens.take(1);
         lease = declared.get();
         adopt(lease);
     }
@@ -93,6 +104,28 @@ public final class GatewayBudget {
         if (!draining) {
             drain(loop);
         }
+    }
+
+    /** For a request that belongs to no payment, such as a read of the feed. Only a declared rate makes it wait. */
+    public void enqueueAside(Loop loop, Runnable send) {
+        double perS = declared.get().whole().perS();
+        if (Double.isInfinite(perS)) {
+            send.run();
+            return;
+        }
+        loop.schedule(
+                pauseAsideMs(Math.clamp(1, ASIDE_SHARE * perS, perS / 2), loop.nowMs()),
+                () -> enqueue(Priority.SHOPPER_READ, true, loop, () -> {
+                    CallCounts counts = new CallCounts();
+                    counts.add(Count.SENT, Priority.SHOPPER_READ, 1);
+                    report(counts, loop.nowMs());
+                    send.run();
+                }));
+    }
+
+    private synchronized long pauseAsideMs(double perS, long nowMs) {
+        nextAsideMs = Math.max((double) nowMs, nextAsideMs + 1000 / perS);
+        return (long) nextAsideMs - nowMs;
     }
 
     private synchronized void drain(Loop timer) {
@@ -226,6 +259,7 @@ public final class GatewayBudget {
             updatedMs = nowMs;
             backlog.pass(elapsedMs);
             tokens.refill(elapsedMs);
+            trialTokens.refill(elapsedMs);
             laneTokens.forEach(each -> each.refill(elapsedMs));
             shareTokens.forEach(each -> each.refill(elapsedMs));
             if (nowMs - RateController.LIFT_MS > heardMs && !lease.equals(declared.get())) {
@@ -262,6 +296,9 @@ public final class GatewayBudget {
             if (room.calls <= 0) {
                 return room.why;
             }
+            if (!isPaceKnown(work.lane) && backlog.roomAtShownPace(work.lane, allowedS / 2, lease.nodes()) <= 0) {
+                return Answer.PACE_NOT_SHOWN;
+            }
             // Its own calls may take as long again, or a large order would never fit.
             boolean isTooLarge = work != Work.CHECKOUT && calls > 2 * allowedS * capacityPerS();
             if (isTooLarge || (!takeShare(work, calls) && roomByRank(work) <= 0)) {
@@ -270,6 +307,13 @@ public final class GatewayBudget {
             backlog.reserve(work.lane, calls);
             return null;
         }
+    }
+
+    /** An authorization needs none, since it can be left unsent. */
+    private boolean isPaceKnown(Priority lane) {
+        return lane == Priority.AUTHORIZATION
+                || isSlow(lane)
+                || (lane.isOfSale() && lease.whole().isOn());
     }
 
     /** Whether it has room for an accepted checkout that could wait at another gateway. Many come at once, so they start slowly. If so, it counts on it. */
@@ -397,10 +441,13 @@ public final class GatewayBudget {
                 && (lane.isTransfer() || !lease.whole().isOn());
     }
 
-    /** Without a limit, a crowd is bounded by the rate at the last burst of refusals. */
+    /** Without a limit, a crowd is bounded by the rate at the last burst of refusals, and by that at which its trial was refused. */
     private double capacityPerS(Work work) {
         return work == Work.SHOPPER && !lease.whole().isOn()
-                ? lease.of(Priority.SHOPPER_READ).capacityPerS()
+                ? Math.min(
+                        lease.of(Priority.SHOPPER_READ).capacityPerS(),
+                        lease.of(Priority.POLL).perS()
+                                + lease.total().sum(Count.WANTED_PER_MINUTE, Priority.OPERATIONS) / 60.0)
                 : capacityPerS();
     }
 
@@ -411,6 +458,21 @@ public final class GatewayBudget {
     /** When the oldest call was opened that a slow lane keeps refusing, in the whole cluster. */
     public synchronized long oldestRefusedMs(Priority lane) {
         return isSlow(lane) ? lease.total().oldestMs(lane) : Long.MIN_VALUE;
+    }
+
+    /**
+     * How many needless reads to make now. Shoppers can gather far below a limit that their captures will meet. So while a crowd grows,
+     * the gateway is asked at the pace that the crowd would need, and any limit shows while shoppers can still be refused.
+     */
+    public synchronized int takeTrialReads(long nowMs) {
+        advance(nowMs);
+        double neededPerS = TRIAL_LEAD * crowd.calls.doubleValue() / Work.SHOPPER.patienceS;
+        boolean isNeedless =
+                backlog.hasOverdueCalls() || mustQueue(Priority.POLL) || neededPerS <= Math.max(1, backlog.peakPerS());
+        trialTokens.setRate(isNeedless || !crowd.isGrowing(nowMs) ? 0 : neededPerS);
+        int reads = (int) trialTokens.available();
+        trialTokens.take(reads);
+        return reads;
     }
 
     public Crowd crowd() {

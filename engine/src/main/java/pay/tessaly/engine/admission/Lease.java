@@ -36,6 +36,10 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total)
             return new Limit(Math.min(perS, other.perS), Math.min(capacityPerS, other.capacityPerS));
         }
 
+        Limit times(double part) {
+            return new Limit(part * perS, part * capacityPerS);
+        }
+
         Limit below(Limit other) {
             return perS < other.perS ? this : declared(0);
         }
@@ -60,6 +64,12 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total)
                         lane == Priority.REFUND ? refundsPerS : lane == Priority.PAYOUT ? payoutsPerS : 0))
                 .toList();
         return new Lease(Limit.declared(perS), lanes, Math.max(1, nodes), new CallCounts());
+    }
+
+    /** @param part above 0 */
+    Lease times(double part) {
+        return new Lease(
+                whole.times(part), lanes.stream().map(lane -> lane.times(part)).toList(), nodes, total);
     }
 
     Limit of(Priority lane) {

@@ -89,6 +89,7 @@ public final class WaitingShoppers {
     private long unmet;
 
     private final long ledSinceMs;
+    private final PaceTrial trial;
 
     private final ArrayDeque<LastLook> unqueuedLastLooks = new ArrayDeque<>();
     private int queuedLastLooks;
@@ -111,6 +112,7 @@ public final class WaitingShoppers {
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         this.mustWait = mustWait;
+        trial = new PaceTrial(dispatcher.leader(), dispatcher.loop(), scheduler.budget(), this::readInVain);
         ledSinceMs = dispatcher.loop().wallMs();
     }
 
@@ -140,6 +142,7 @@ public final class WaitingShoppers {
             int captures = Crowd.capturesOf(checkout);
             crowd.put(hash, captures);
             budget().crowd().join(captures);
+            trial.lookAt(checkout.key());
         }
     }
 
@@ -323,6 +326,15 @@ public final class WaitingShoppers {
             }
             dispatcher.leader().ifLeading(() -> then.accept(dispatcher.mayCall() ? answer : null));
         });
+    }
+
+    private boolean readInVain(String id) {
+        Wait wait = dispatcher.mayCall() && !mustWait.test(id) ? waitOf(id) : null;
+        if (wait != null) {
+            long askedMs = dispatcher.loop().nowMs();
+            gateway().read(wait.call, wait.challenge.operation(), answer -> scheduler.observeUnqueued(answer, askedMs));
+        }
+        return wait != null;
     }
 
     private static boolean isOver(@Nullable GatewayResult answer) {

@@ -72,7 +72,7 @@ class GatewayBudgetTest {
     @Test
     void aGatewayThatHasShownNothingGetsOnlyTheCapturesThatASmallOneCouldFinish() {
         assertThat(capturesTaken(8000)).isEqualTo(30);
-        assertThat(30 + capturesTaken(TIMEOUT_MS)).isEqualTo(225);
+        assertThat(30 + capturesTaken(TIMEOUT_MS)).isEqualTo(36);
         assertThat(ask(Work.CHECKOUT)).isNull();
     }
 

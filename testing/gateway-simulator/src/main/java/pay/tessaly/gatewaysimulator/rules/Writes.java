@@ -186,6 +186,7 @@ final class Writes {
     }
 
     private static boolean isSlow(OperationType type, Operation ofFamily) {
-        return type == OperationType.CAPTURE && (ofFamily.magic() == Magic.SLOW_CAPTURE || ofFamily.magic() == Magic.STUCK_CAPTURE);
+        return type == OperationType.CAPTURE
+                && (ofFamily.magic() == Magic.SLOW_CAPTURE || ofFamily.magic() == Magic.STUCK_CAPTURE);
     }
 }

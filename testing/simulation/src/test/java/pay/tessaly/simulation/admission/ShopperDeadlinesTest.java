@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -103,6 +104,24 @@ class ShopperDeadlinesTest extends ShopWorld {
         assertThat(waiting).extracting(each -> ending(each.text("id"))).containsOnly("completed");
     }
 
+    /** They come too slowly to meet the limit. */
+    @ParameterizedTest
+    @CsvSource({"20, 200, 6", "100, 50, 10", "100, 200, 30"})
+    void aCrowdThatGathersBelowTheLimitEndsInTime(int perS, int everyMs, int legs) {
+        front.limit(perS);
+        List<Reply> waiting = offerShoppers(60_000 / everyMs, everyMs, legs);
+        time.passMs(62_000);
+        assertThat(waiting).hasSizeGreaterThan(15 * perS / (1 + legs));
+        waiting.forEach(each -> press(each, "pass"));
+        time.passMs(60_000);
+
+        assertThat(waiting.stream()
+                        .filter(each -> !ending(each.text("id")).equals("completed"))
+                        .count())
+                .as("late, of %s", waiting.size())
+                .isZero();
+    }
+
     /** The list fills with those who are accepted. */
     private List<Reply> offerShoppers(int count, long everyMs, int legs) {
         List<Reply> waiting = new ArrayList<>();
@@ -156,6 +175,7 @@ class ShopperDeadlinesTest extends ShopWorld {
         expectAllToEndAtASmallGateway(waiting);
     }
 
+    /** The gateway's rate falls once they have been accepted. */
     @Test
     @ExpectedToFail(value = "passed-shoppers-wait-minutes", withExceptions = AssertionError.class)
     void aCrowdFromBeforeTheLimitShowedEndsInTime() {

@@ -9,7 +9,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -185,7 +184,6 @@ class StuckPaymentsTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "burst-of-refunds-ends-late", withExceptions = AssertionError.class)
     void refundsThatComeBeforeTheirLimitShowsEndInTime() {
         shop.sell(100, 6000);
         takeOneRefundEvery(1000);
@@ -193,6 +191,15 @@ class StuckPaymentsTest extends ShopWorld {
         shop.sell(5, 70_000);
 
         refunds.expectNoneLate();
+    }
+
+    @Test
+    void aBurstOfRefundsIsTakenWholeAtAGatewayWithRoom() {
+        shop.sell(100, 6000);
+        Refunds refunds = askForRefunds(200, 0);
+        time.passMs(70_000);
+
+        assertThat(refunds.made()).hasSize(200);
     }
 
     private static String keyOf(Request request) {
