@@ -16,10 +16,13 @@ import java.util.concurrent.TimeUnit;
 final class VersionChoice {
     private static final long RETRY_HTTP_2_NS = TimeUnit.SECONDS.toNanos(30);
 
-    /** Silences in a row that count as a refusal: before HTTP/2 has ever worked, and after. Each takes about 5 s. */
-    private static final int SILENCES_AT_FIRST = 3;
+    /** Silences in a row that count as a refusal, and that end all doubt. Each takes about 5 s. */
+    private static final int SILENCES_TO_TRY = 3;
 
-    private static final int SILENCES_LATER = 12;
+    private static final int SILENCES_TO_GIVE_UP = 12;
+
+    /** A server that answers HTTP/1.1 this soon between two silences isn't busy, so that counts for half of the proofs. */
+    private static final long PROMPT_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** A server that drops connections at random answers this many in HTTP/1.1 before one in HTTP/2 about once in 65,000 times. */
     private static final int PROOFS_OF_HTTP_1 = 16;
@@ -27,7 +30,8 @@ final class VersionChoice {
     private final Protocol wanted;
     private int proofsLeft;
     private boolean hasHttp2;
-    private int silencesLeft = SILENCES_AT_FIRST;
+    private int silences;
+    private long connectedNs;
     private long http1UntilNs = System.nanoTime();
 
     VersionChoice(Protocol wanted) {
@@ -56,6 +60,7 @@ final class VersionChoice {
             proofsLeft = chosen ? proofsLeft : 0;
             return chosen;
         }
+        connectedNs = System.nanoTime();
         boolean http2 = expectsHttp2();
         if (isInDoubt()) {
             prefer(true);
@@ -75,20 +80,21 @@ final class VersionChoice {
      * connection for every call and fall further behind.
      */
     boolean silentInHttp2() {
-        silencesLeft = Math.max(0, silencesLeft - 1);
-        proofsLeft = silencesLeft == 0 ? Math.min(1, proofsLeft) : proofsLeft;
-        return silencesLeft == 0 && refused(true);
+        silences = Math.min(SILENCES_TO_GIVE_UP, silences + 1);
+        proofsLeft = silences == SILENCES_TO_GIVE_UP ? Math.min(1, proofsLeft) : proofsLeft;
+        return silences >= SILENCES_TO_TRY && refused(true);
     }
 
     /** The server has spoken on a new connection. */
     void heard(boolean inHttp2) {
         if (inHttp2) {
             hasHttp2 = true;
-            silencesLeft = SILENCES_LATER;
+            silences = 0;
             proofsLeft = PROOFS_OF_HTTP_1;
             prefer(true);
         } else {
-            proofsLeft = Math.max(0, proofsLeft - 1);
+            boolean isIdle = silences >= SILENCES_TO_TRY && System.nanoTime() - connectedNs < PROMPT_NS;
+            proofsLeft = Math.max(0, proofsLeft - (isIdle ? PROOFS_OF_HTTP_1 / 2 : 1));
         }
     }
 

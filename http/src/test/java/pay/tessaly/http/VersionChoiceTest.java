@@ -34,6 +34,20 @@ class VersionChoiceTest {
         assertThat(nextSpeaksHttp2() || nextSpeaksHttp2()).isFalse();
     }
 
+    @Test
+    void aServerThatIgnoresHttp2GetsOneConnectionOfHttp1AfterThreeSilences() {
+        version.heard(true);
+        for (int silences = 0; silences < 3; silences++) {
+            assertThat(nextSpeaksHttp2()).isTrue();
+            version.silentInHttp2();
+        }
+
+        assertThat(nextSpeaksHttp2()).isFalse();
+        version.heard(false);
+        assertThat(version.isInDoubt()).isTrue();
+        assertThat(nextSpeaksHttp2()).isTrue();
+    }
+
     private boolean nextSpeaksHttp2() {
         return version.speaksHttp2(new EmbeddedChannel());
     }
