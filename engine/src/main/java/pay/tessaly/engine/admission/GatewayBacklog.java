@@ -129,7 +129,9 @@ final class GatewayBacklog {
 
     /** Like {@link #roomAtPace}, but it counts on next to nothing that the lane hasn't shown. */
     double roomAtShownPace(Priority lane, double waitS, int nodes) {
-        return Math.max(FIRST_CALLS / nodes, settled.get(lane.ordinal()).perS() * (latencyS + waitS))
+        // Only transfers have limits of their own.
+        double perS = lane.isTransfer() ? settled.get(lane.ordinal()).perS() : peakPerS();
+        return Math.max(FIRST_CALLS / nodes, perS * (latencyS + waitS))
                 - Math.floor(justReserved.get(lane.ordinal()).count())
                 - (double) totals.get(ACTIVE, lane);
     }

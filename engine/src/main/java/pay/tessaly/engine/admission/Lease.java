@@ -14,8 +14,9 @@ import pay.tessaly.base.Encoder;
  * @param lanes by priority
  * @param nodes how many share it
  * @param total the sum of their last reports
+ * @param unconfirmed a bit for each lane, and then one for the whole, whose limit may be only that of a fault. Release 0.5 neither sends nor reads it
  */
-public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total) implements Encodable {
+public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total, int unconfirmed) implements Encodable {
     /** Each lane of polls gets no more of the whole rate. */
     private static final double POLL_SHARE = 0.25;
 
@@ -63,13 +64,13 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total)
                 .map(lane -> Limit.declared(
                         lane == Priority.REFUND ? refundsPerS : lane == Priority.PAYOUT ? payoutsPerS : 0))
                 .toList();
-        return new Lease(Limit.declared(perS), lanes, Math.max(1, nodes), new CallCounts());
+        return new Lease(Limit.declared(perS), lanes, Math.max(1, nodes), new CallCounts(), 0);
     }
 
     /** @param part above 0 */
     Lease times(double part) {
         return new Lease(
-                whole.times(part), lanes.stream().map(lane -> lane.times(part)).toList(), nodes, total);
+                whole.times(part), lanes.stream().map(lane -> lane.times(part)).toList(), nodes, total, unconfirmed);
     }
 
     Limit of(Priority lane) {
@@ -120,9 +121,10 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total)
     public void write(Encoder out) {
         whole.write(out);
         total.write(out.list(lanes, Limit::write).number(nodes));
+        out.number(unconfirmed);
     }
 
     static Lease read(Decoder in) {
-        return new Lease(Limit.read(in), in.list(Limit::read), in.count(), CallCounts.read(in));
+        return new Lease(Limit.read(in), in.list(Limit::read), in.count(), CallCounts.read(in), in.remaining() > 0 ? in.count() : 0);
     }
 }

@@ -73,16 +73,22 @@ final class RateController {
     private double judged;
     private double refused;
 
-    /** It goes on from an earlier owner's figures, which may be infinite. */
-    RateController(double perS, double capacityPerS, double leastAmongStraysPerS) {
+    /** It goes on from an earlier owner's figures, which may be infinite, or may be those of an outage. */
+    RateController(double perS, double capacityPerS, boolean isUnconfirmed, double leastAmongStraysPerS) {
         this.leastAmongStraysPerS = leastAmongStraysPerS;
         this.perS = perS;
         this.capacityPerS = capacityPerS;
+        this.isUnconfirmed = isUnconfirmed;
+        isDown = isUnconfirmed && perS <= MIN_PER_S;
     }
 
     /** The rate at which requests may leave. Infinite for no limit. */
     double perS() {
         return perS;
+    }
+
+    boolean isUnconfirmed() {
+        return isUnconfirmed;
     }
 
     /** What the gateway took before the last cut, if there is a limit. */

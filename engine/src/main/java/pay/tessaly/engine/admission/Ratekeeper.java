@@ -20,6 +20,8 @@ final class Ratekeeper {
     /** A lane is slow from when it refuses far more new calls than it settles, until it has refused few for this long. */
     private static final long SLOW_FOR_MS = 30_000;
 
+    private static final int WHOLE_BIT = 1 << Priority.ALL.size();
+
     private static final class Lane {
         final RateController rate;
         final DecayingRate refusedAtOnce = new DecayingRate(2000);
@@ -27,8 +29,8 @@ final class Ratekeeper {
         final DecayingRate paceWhileSlow = new DecayingRate(5000);
         long slowForMs;
 
-        Lane(Limit last) {
-            rate = new RateController(last.perS(), last.perS(), SMALL_LANE_PER_S);
+        Lane(Limit last, boolean isUnconfirmed) {
+            rate = new RateController(last.perS(), last.perS(), isUnconfirmed, SMALL_LANE_PER_S);
         }
 
         double capacityPerS(long nowRefusedAtOnce, long nowSettled, long elapsedMs) {
@@ -69,9 +71,9 @@ final class Ratekeeper {
     /** It goes on from an earlier owner's lease, except where that only had a declared rate, which may change. */
     Ratekeeper(Lease last, Lease declared) {
         Limit learned = last.whole().below(declared.whole());
-        whole = new RateController(learned.perS(), learned.capacityPerS(), RateController.MIN_PER_S);
+        whole = new RateController(learned.perS(), learned.capacityPerS(), (last.unconfirmed() & WHOLE_BIT) != 0, RateController.MIN_PER_S);
         lanes = Priority.ALL.stream()
-                .map(lane -> new Lane(last.of(lane).below(declared.of(lane))))
+                .map(lane -> new Lane(last.of(lane).below(declared.of(lane)), (last.unconfirmed() >> lane.ordinal() & 1) != 0))
                 .toList();
     }
 
@@ -84,6 +86,7 @@ final class Ratekeeper {
         long taken = total.sum(SENT, Priority.ALL) - refused;
         whole.observe(new RateController.Round(elapsedMs, taken, sales, refusedSales, lagMs, isOfMost));
         Limit[] limits = new Limit[lanes.size()];
+        int unconfirmed = whole.isUnconfirmed() ? WHOLE_BIT : 0;
         for (Priority each : Priority.ALL) {
             Lane lane = lanes.get(each.ordinal());
             if (!each.isOfSale()) {
@@ -96,9 +99,10 @@ final class Ratekeeper {
             double capacityPerS = each == Priority.SHOPPER_READ
                     ? bursts.capacityPerS(taken, refusedSales, elapsedMs)
                     : lane.capacityPerS(total.get(REFUSED_AT_ONCE, each), total.get(SETTLED, each), elapsedMs);
+            unconfirmed |= lane.rate.isUnconfirmed() ? 1 << each.ordinal() : 0;
             limits[each.ordinal()] = new Limit(lane.rate.perS(), capacityPerS).atMost(declared.of(each));
         }
         return new Lease(
-                new Limit(whole.perS(), whole.capacityPerS()).atMost(declared.whole()), List.of(limits), nodes, total);
+                new Limit(whole.perS(), whole.capacityPerS()).atMost(declared.whole()), List.of(limits), nodes, total, unconfirmed);
     }
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.admission;
 
+import pay.tessaly.base.Decoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -81,6 +82,18 @@ class RatekeeperTest {
             assertThat(settled.acceptedPerS()).isGreaterThan(0.9 * part * capacity);
             assertThat(settled.refusedShare()).isLessThan(part * capacity < 60 ? 0.1 : 0.05);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50})
+    void aNewOwnerDoesNotKeepTheLimitOfAFault(int takenInFault) {
+        refusedComeBack = false;
+        run(1000, 5000, 0, 10);
+        run(1000, takenInFault, 0, takenInFault == 0 ? 10 : 1);
+        keeper = new Ratekeeper(Lease.read(new Decoder(nextLease.toBytes())), UNDECLARED);
+        run(1000, 5000, 0, 4);
+
+        assertThat(run(1000, 5000, 0, 2).acceptedPerS()).isGreaterThan(950);
     }
 
     /** A limit that is lifted in error lasts, so this is the mean of many starts. */
