@@ -5,7 +5,7 @@ package pay.tessaly.api;
  * and wait behind them, so the window grows only while a full one arrives about as soon as a small one does.
  */
 final class ReadWindow {
-    static final int LEAST_ROWS = 100;
+    static final int LEAST_ROWS = 40;
 
     /** Leaders move and links change, so both the window and the quickest time are learned again this often. */
     static final long RELEARN_MS = 30_000;

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadWindowTest {
     @ParameterizedTest
-    @CsvSource({"1, 10000, 20000", "200, 10000, 20000", "1, 16, 800", "200, 16, 800", "1, 1, 200"})
+    @CsvSource({"1, 10000, 20000", "200, 10000, 20000", "1, 16, 640", "200, 16, 640", "1, 1, 80"})
     void itFollowsTheLinksRateAndNotItsLength(long roundTripMs, int rowsPerMs, int mostRows) {
         ReadWindow window = new ReadWindow();
         int largest = 0;

@@ -257,10 +257,15 @@ public final class Router {
                     throw Malformed.tooLateToDrop("an answer", wrong);
                 }
             }
-            case Answer.Refused _ -> {
+            case Answer.Refused refused -> {
                 onServed(call, from, false);
                 call.undecided--;
-                giveUp(call, answer);
+                if (call.undecided > 0 && refused.detail().equals(Answer.PACE_NOT_SHOWN)) {
+                    // Its caller would hear only "unknown", and so wouldn't sit this out.
+                    call.replicaId = Shard.NO_REPLICA_ID;
+                } else {
+                    giveUp(call, answer);
+                }
             }
             case Answer.Moved(int shard) -> {
                 call.undecided--;

@@ -125,6 +125,11 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total,
     }
 
     static Lease read(Decoder in) {
-        return new Lease(Limit.read(in), in.list(Limit::read), in.count(), CallCounts.read(in), in.remaining() > 0 ? in.count() : 0);
+        return new Lease(
+                Limit.read(in),
+                in.list(Limit::read),
+                in.count(),
+                CallCounts.read(in),
+                in.remaining() > 0 ? in.count() : 0);
     }
 }

@@ -71,9 +71,14 @@ final class Ratekeeper {
     /** It goes on from an earlier owner's lease, except where that only had a declared rate, which may change. */
     Ratekeeper(Lease last, Lease declared) {
         Limit learned = last.whole().below(declared.whole());
-        whole = new RateController(learned.perS(), learned.capacityPerS(), (last.unconfirmed() & WHOLE_BIT) != 0, RateController.MIN_PER_S);
+        whole = new RateController(
+                learned.perS(),
+                learned.capacityPerS(),
+                (last.unconfirmed() & WHOLE_BIT) != 0,
+                RateController.MIN_PER_S);
         lanes = Priority.ALL.stream()
-                .map(lane -> new Lane(last.of(lane).below(declared.of(lane)), (last.unconfirmed() >> lane.ordinal() & 1) != 0))
+                .map(lane -> new Lane(
+                        last.of(lane).below(declared.of(lane)), (last.unconfirmed() >> lane.ordinal() & 1) != 0))
                 .toList();
     }
 
@@ -103,6 +108,10 @@ final class Ratekeeper {
             limits[each.ordinal()] = new Limit(lane.rate.perS(), capacityPerS).atMost(declared.of(each));
         }
         return new Lease(
-                new Limit(whole.perS(), whole.capacityPerS()).atMost(declared.whole()), List.of(limits), nodes, total, unconfirmed);
+                new Limit(whole.perS(), whole.capacityPerS()).atMost(declared.whole()),
+                List.of(limits),
+                nodes,
+                total,
+                unconfirmed);
     }
 }

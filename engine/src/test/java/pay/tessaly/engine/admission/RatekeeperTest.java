@@ -1,6 +1,5 @@
 package pay.tessaly.engine.admission;
 
-import pay.tessaly.base.Decoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.admission.CallCounts.Count;
 
 /**
