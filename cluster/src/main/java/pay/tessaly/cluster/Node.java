@@ -150,6 +150,7 @@ public final class Node {
                 storage,
                 all,
                 new Semaphore(MAX_IMPORTS),
+                new Semaphore(MAX_IMPORTS),
                 departure,
                 warmUp,
                 lineage,

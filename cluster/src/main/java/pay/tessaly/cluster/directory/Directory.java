@@ -85,6 +85,19 @@ public final class Directory implements StateMachine {
         }
     }
 
+    /** Applies the command to a copy. Returns why that failed, or null. Once committed, it would halt every replica. */
+    @Nullable
+    RuntimeException rehearse(Decoder command) {
+        Directory copy = new Directory(reactor, splittable, next -> Placement.read(new Decoder(next.toBytes())));
+        copy.committed = placement();
+        try {
+            copy.apply(command, 0, null);
+            return null;
+        } catch (RuntimeException failure) {
+            return failure;
+        }
+    }
+
     private void remember(long id) {
         recentChanges.add(id);
         if (recentChanges.size() > REMEMBERED_CHANGES) {

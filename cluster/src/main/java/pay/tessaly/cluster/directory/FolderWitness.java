@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.directory;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,6 +28,9 @@ public final class FolderWitness {
     private static final String FILE = "witnessed";
     private static final long SAVE_EVERY_MS = 1000;
 
+    /** In the file, in place of a node's name. */
+    private static final String BASE = "";
+
     private final Reactor reactor;
     private final String self;
     private final Disk disk;
@@ -34,6 +39,11 @@ public final class FolderWitness {
     private final Map<String, Long> positions = new TreeMap<>();
     private final AtomicBoolean isSaving = new AtomicBoolean();
     private LongSupplier synced = () -> 0;
+
+    /** Added to the log's position, so that a folder which has caught up is beyond all that any peer remembers of an earlier one. */
+    private long base;
+
+    private long furthestWitnessed;
     private long startedAt;
     private long nextSaveMs;
     private boolean isUnsaved;
@@ -53,12 +63,13 @@ public final class FolderWitness {
             while (saved.remaining() > 0) {
                 positions.put(saved.text(), saved.number());
             }
+            base = requireNonNullElse(positions.remove(BASE), 0L);
         }
     }
 
     /** Before the node starts. */
     public void watch(LongSupplier syncedPosition) {
-        synced = syncedPosition;
+        synced = () -> base + syncedPosition.getAsLong();
         startedAt = synced.getAsLong();
     }
 
@@ -74,6 +85,10 @@ public final class FolderWitness {
         if (!hasCaughtUp && areReplicasCurrent()) {
             hasCaughtUp = true;
             setOld(false);
+        }
+        if (hasCaughtUp && furthestWitnessed > synced.getAsLong()) {
+            base = furthestWitnessed;
+            isUnsaved = true;
         }
         var progress = new Gossip.Synced(self, hasCaughtUp ? synced.getAsLong() : Gossip.Synced.STARTING);
         peers.forEach(peer -> send.accept(peer, progress));
@@ -92,12 +107,16 @@ public final class FolderWitness {
         if (news.position() != Gossip.Synced.STARTING) {
             isUnsaved |= known == null || known != news.position();
             positions.put(news.node(), news.position());
-        } else if (known != null) {
+        }
+        if (known != null && known > news.position()) {
             send.accept(from, new Gossip.Witnessed(news.node(), known));
         }
     }
 
     void hear(Gossip.Witnessed word) {
+        if (word.node().equals(self)) {
+            furthestWitnessed = Math.max(furthestWitnessed, word.position());
+        }
         if (!hasCaughtUp && !isOld && word.node().equals(self) && word.position() > startedAt) {
             LOG.warn("this node's data folder is empty or an old copy, so it will catch up from its peers");
             setOld(true);
@@ -118,7 +137,7 @@ public final class FolderWitness {
             isUnsaved = false;
             nextSaveMs = reactor.loop().nowMs() + SAVE_EVERY_MS;
             positions.keySet().removeIf(node -> reactor.view().newest().member(node) == null);
-            Encoder file = new Encoder().flag(isOld);
+            Encoder file = new Encoder().flag(isOld).text(BASE).number(base);
             positions.forEach((node, position) -> file.text(node).number(position));
             worker.execute(() -> {
                 Format.WITNESSED.write(disk, FILE, file);

@@ -50,7 +50,10 @@ final class Supervisor implements LeaderRole {
 
     @Override
     public Decision admit(Decoder command) {
-        return Decision.commitUnless(refusal(DirectoryCommand.read(command)));
+        Answer refusal = refusal(DirectoryCommand.read(command.fork()));
+        RuntimeException failure = refusal == null ? directory.rehearse(command) : null;
+        return Decision.commitUnless(
+                failure == null ? refusal : Answer.unavailable("the directory can't apply this change: " + failure));
     }
 
     private @Nullable Answer refusal(DirectoryCommand asked) {

@@ -23,6 +23,8 @@ final class DiskProbe implements Executor {
     // Guarded by this.
     private int unfinished;
     private long progressMs;
+    private long lastMs;
+    private long lastButOneMs;
 
     DiskProbe(Executor writer, Disk disk, Loop clock) {
         this.writer = writer;
@@ -49,7 +51,9 @@ final class DiskProbe implements Executor {
     private synchronized void onFinished() {
         long nowMs = clock.nowMs();
         unfinished--;
-        writes.add(nowMs - progressMs);
+        lastButOneMs = lastMs;
+        lastMs = nowMs - progressMs;
+        writes.add(lastMs);
         progressMs = nowMs;
     }
 
@@ -60,11 +64,20 @@ final class DiskProbe implements Executor {
         if (unfinished > 0) {
             return Math.max(meanMs, sinceProgressMs);
         }
+        probeIfIdle(MAX_IDLE_MS);
+        return meanMs;
+    }
+
+    synchronized void probeIfIdle(long idleMs) {
         // On a full disk a new file would block the log, which may still have segments to reuse.
-        if (sinceProgressMs > MAX_IDLE_MS && disk.freeBytes() > MIN_FREE_BYTES) {
+        if (unfinished == 0 && clock.nowMs() - progressMs > idleMs && disk.freeBytes() > MIN_FREE_BYTES) {
             execute(this::writeProbe);
         }
-        return meanMs;
+    }
+
+    /** The quicker of the last two writes. */
+    synchronized long latestMs() {
+        return Math.min(lastMs, lastButOneMs);
     }
 
     private void writeProbe() {

@@ -19,6 +19,14 @@ public final class SlownessChecks {
     private static final long DISK_MARGIN_MS = 20;
     private static final long NETWORK_MARGIN_MS = 30;
 
+    /** A peer whose disk is slow must hear in time if this one's follows, so that is then timed this often between two updates. */
+    private static final int CLOSE_PROBES = 4;
+
+    private static final long CLOSE_PROBE_MS = 125;
+
+    /** A log that has been written this lately needs no probe. */
+    private static final long BUSY_MS = 20;
+
     /** A peer's last answer to a ping. */
     public record Peer(String address, String zone, long roundTripMs, Delays delays) {}
 
@@ -30,6 +38,7 @@ public final class SlownessChecks {
     private final DelayCheck disk;
     private final CpuCheck cpu;
     private final DelayCheck network;
+    private boolean isPeersDiskSlow;
 
     public SlownessChecks(Host host, String zone, NodeHealth health) {
         loop = host.loops().getFirst();
@@ -71,7 +80,7 @@ public final class SlownessChecks {
 
     public Delays delays() {
         return new Delays(
-                disk.delayMs(),
+                isPeersDiskSlow ? Math.max(disk.delayMs(), diskProbe.latestMs()) : disk.delayMs(),
                 cpu.delayMs(),
                 cpu.loadedDelayMs(),
                 network.delayMs(),
@@ -83,6 +92,10 @@ public final class SlownessChecks {
     public void update(List<Peer> peers) {
         List<Delays> delays = peers.stream().map(Peer::delays).toList();
         disk.update(diskProbe.takeMs(), delays.stream().mapToLong(Delays::diskMs));
+        isPeersDiskSlow = delays.stream().anyMatch(peer -> !disk.isWithinLimit(peer.diskMs()));
+        for (int probe = 0; isPeersDiskSlow && probe < CLOSE_PROBES; probe++) {
+            loop.schedule(probe * CLOSE_PROBE_MS, () -> diskProbe.probeIfIdle(BUSY_MS));
+        }
         cpu.update(delays, loop.nowMs());
         network.update(
                 networkProbe.ownDelayMs(peers, cpuProbe.lagMs()),

@@ -96,7 +96,7 @@ final class Export {
             store.readOutline(request.number(), request.number(), sendRecords);
         } else if (type == SALVAGE) {
             LogPosition last = LogPosition.read(request);
-            reply.accept(Answer.ok(out -> store.log().salvage().writeBackFrom(last, PIECE_BYTES, out)));
+            reply.accept(Answer.ok(out -> store.log().spare(last).writeBackFrom(last, PIECE_BYTES, out)));
         } else if (stateMachine == null) {
             reply.accept(Answer.unavailable("the replica is being loaded"));
         } else {

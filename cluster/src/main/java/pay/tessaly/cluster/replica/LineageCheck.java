@@ -43,6 +43,8 @@ public final class LineageCheck {
     /** An empty node believes any placement, so peers that could object get this long to do so. */
     private static final long OBJECTIONS_MS = 2000;
 
+    private static final long SHOW_ALL_EVERY_MS = 3000;
+
     private static final String REFUSAL = """
             this node's data folder has another history than its peers': it is from a copy of the cluster that ran on its \
             own, or from before a loss was accepted. Nothing in it is deleted. Give the node its own folder, or an empty one""";
@@ -76,7 +78,7 @@ public final class LineageCheck {
         @Override
         public void write(Encoder out) {
             out.flag(isAnswer).number(nonce).flag(conflict).number(version);
-            out.list(shards.entrySet(), (each, to) -> each.getValue().recent().write(to.number(each.getKey())));
+            out.list(shards.entrySet(), (each, to) -> each.getValue().write(to.number(each.getKey())));
             if (hasServed) {
                 out.flag(true);
             }
@@ -107,6 +109,7 @@ public final class LineageCheck {
     private final Set<String> serving = new TreeSet<>();
     private final long nonce;
     private final long startedMs;
+    private long shownAllMs;
     private boolean awaitsPlacement;
     private boolean toldOfRefusal;
 
@@ -133,6 +136,7 @@ public final class LineageCheck {
         own = storage.lineages();
         nonce = loop.random().nextLong();
         startedMs = loop.nowMs();
+        shownAllMs = startedMs;
         awaitsPlacement = view.hasPlacement() || !own.isEmpty();
         onProbation = awaitsPlacement;
         onPlacement();
@@ -210,8 +214,30 @@ public final class LineageCheck {
         toAsk.remove(self.address());
         for (String address : new TreeSet<>(toAsk)) {
             toAsk.remove(address);
-            send(address, new Proof(false, nonce, false, version(), new TreeMap<>(own), hasServed));
+            send(address, new Proof(false, nonce, false, version(), recent(own), hasServed));
         }
+        showAllIfWaiting();
+    }
+
+    /** A peer that must pass reports on can't compare this node's recent samples with those of one that is far behind. */
+    private void showAllIfWaiting() {
+        boolean isDue = loop.nowMs() - shownAllMs >= SHOW_ALL_EVERY_MS
+                && !unansweredPeers.isEmpty()
+                && view.placement().featureLevel().atLeast(FeatureLevel.V0_6)
+                && view.replicas().values().stream()
+                        .anyMatch(each -> each.state() == ReplicaStatus.State.WAITING_FOR_PEERS);
+        if (isDue) {
+            shownAllMs = loop.nowMs();
+            new TreeSet<>(shown.keySet())
+                    .forEach(address ->
+                            send(address, new Proof(false, nonce, false, version(), new TreeMap<>(own), hasServed)));
+        }
+    }
+
+    private static Map<Integer, Lineage> recent(Map<Integer, Lineage> whole) {
+        Map<Integer, Lineage> recent = new TreeMap<>(whole);
+        recent.replaceAll((_, lineage) -> lineage.recent());
+        return recent;
     }
 
     public void receive(String from, Decoder message) {
@@ -223,7 +249,7 @@ public final class LineageCheck {
                         .anyMatch(each ->
                                 each.getValue().conflictsWith(requireNonNull(theirs.shards.get(each.getKey()))));
         if (!theirs.isAnswer) {
-            send(from, new Proof(true, theirs.nonce, conflict, version(), shared, hasServed));
+            send(from, new Proof(true, theirs.nonce, conflict, version(), recent(shared), hasServed));
         } else if (theirs.nonce != nonce) {
             return;
         }

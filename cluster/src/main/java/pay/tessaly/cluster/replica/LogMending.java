@@ -3,9 +3,11 @@ package pay.tessaly.cluster.replica;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
@@ -15,6 +17,7 @@ import pay.tessaly.cluster.store.ShardLog;
 /**
  * Gives a halted replica back the very log that it had before damage made holes in it. It knows where that ended, and each entry names
  * the one before. So it walks back from there, through its own {@link Salvage} and its peers', and takes the whole chain or nothing.
+ * Where the chain reaches what a peer has applied, it copies that peer's state first.
  * It gains no entry that a leader hadn't given it, so to every other rule it is an undamaged disk. Since V0_6.
  */
 final class LogMending {
@@ -24,10 +27,15 @@ final class LogMending {
     private final ShardLog log;
     private final Claim claim;
     private final int shard;
+    private final IntConsumer copyFrom;
     private int askedReplicaId;
     private boolean isAsking;
 
-    LogMending(Reactor reactor, ShardLog log, Claim claim, int shard) {
+    /** A peer that has applied the missing entry, and so has it only in its state. */
+    private int source = Shard.NO_REPLICA_ID;
+
+    LogMending(Reactor reactor, ShardLog log, Claim claim, int shard, IntConsumer copyFrom) {
+        this.copyFrom = copyFrom;
         this.claim = claim;
         this.reactor = reactor;
         this.log = log;
@@ -45,6 +53,11 @@ final class LogMending {
         for (LogPosition next = log.lost(); !kept.contains(next); ) {
             Salvage.Entry entry = log.salvage().at(next);
             if (entry == null) {
+                if (source != Shard.NO_REPLICA_ID
+                        && next.index() > log.applied().index()) {
+                    copyFrom.accept(source);
+                }
+                source = Shard.NO_REPLICA_ID;
                 askFor(next);
                 return;
             }
@@ -64,14 +77,15 @@ final class LogMending {
     private void askFor(LogPosition missing) {
         Placement placement = reactor.view().placement();
         isAsking = true;
-        new RemoteReplica(reactor.router(), shard, placement.address(shard, askedReplicaId))
-                .salvage(missing, entries -> {
-                    isAsking = false;
-                    entries.forEach(log.salvage()::add);
-                    if (entries.isEmpty()) {
-                        askedReplicaId =
-                                (askedReplicaId + 1) % placement.shard(shard).replicas();
-                    }
-                });
+        int asked = askedReplicaId;
+        var peer = new RemoteReplica(reactor.router(), shard, placement.address(shard, asked));
+        peer.salvage(missing, entries -> {
+            isAsking = false;
+            entries.forEach(log.salvage()::add);
+            if (entries.isEmpty()) {
+                askedReplicaId = (asked + 1) % placement.shard(shard).replicas();
+                peer.appliedIndex(index -> source = index >= missing.index() ? asked : source);
+            }
+        });
     }
 }

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.replica;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ final class Replica {
     private long tickedAtEntry;
     private long nextImportMs;
     private long nextScrubMs;
-    private boolean holdsPermit;
+    private @Nullable Semaphore permit;
     private boolean copied;
     private boolean closed;
 
@@ -182,6 +183,9 @@ final class Replica {
         if (closed) {
             return;
         }
+        if (running != null && lacksRoomForMove()) {
+            endImport();
+        }
         if (stateMachine != null) {
             stateMachine.tick();
             if (store.log().applied().index() >= tickedAtEntry + StateMachine.ENTRIES_A_TICK) {
@@ -246,25 +250,35 @@ final class Replica {
     void copyFrom(int replicaId) {
         String address = reactor.view().placement().address(id, replicaId);
         // If the source has died, the new leader may commit nothing until this replica has caught up.
-        if (voter != null && holdsPermit && running != null && running.isStuckOnOtherThan(address)) {
+        if (voter != null && permit != null && running != null && running.isStuckOnOtherThan(address)) {
             endImport();
             nextImportMs = reactor.loop().nowMs();
         }
+        Semaphore permits = isMovingIn() ? shared.moves() : shared.imports();
         if (running == null
+                && !lacksRoomForMove()
                 && (voter != null || !heir.isAsking())
                 && stateMachine != null
                 && reactor.loop().nowMs() >= nextImportMs
                 && !shared.storage().isBacklogged()
                 && backoff.allowsCopyFrom(address)
-                && shared.imports().tryAcquire()) {
-            holdsPermit = true;
+                && permits.tryAcquire()) {
+            permit = permits;
             startImport(address);
         }
     }
 
+    private boolean isMovingIn() {
+        return shard().replicaIdOf(shared.node()) == Shard.NO_REPLICA_ID;
+    }
+
+    /** The rest of the disk is for the logs of the replicas that are here already. */
+    private boolean lacksRoomForMove() {
+        return isMovingIn() && shared.storage().isNearlyFull();
+    }
+
     private void startImport(String address) {
-        boolean paced = shard().replicaIdOf(shared.node()) == Shard.NO_REPLICA_ID;
-        running = new Import(reactor, id, address, store, copiedUpTo, paced, this::onImported);
+        running = new Import(reactor, id, address, store, copiedUpTo, isMovingIn(), this::onImported);
         running.start();
     }
 
@@ -299,8 +313,10 @@ final class Replica {
             copiedUpTo = running.copiedUpTo();
             running = null;
             nextImportMs = reactor.loop().nowMs() + IMPORT_PAUSE_MS;
-            shared.imports().release(holdsPermit ? 1 : 0);
-            holdsPermit = false;
+            if (permit != null) {
+                permit.release();
+            }
+            permit = null;
         }
     }
 

@@ -31,6 +31,7 @@ public final class Replicas {
      * What the replicas of one node share.
      *
      * @param imports limits how many of them copy state at once, to leave the disk and the network to live traffic
+     * @param moves the same for the slow copies of moves, which mustn't hold up a replica that a majority needs
      */
     public record Shared(
             String node,
@@ -39,6 +40,7 @@ public final class Replicas {
             Storage storage,
             StateMachine.Factory stateMachines,
             Semaphore imports,
+            Semaphore moves,
             Departure departure,
             WarmUp warmUp,
             LineageCheck lineage,

@@ -63,6 +63,7 @@ final class Voter implements Consensus.Owner {
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
     private @Nullable ProposalBatcher batcher;
+    private boolean hasTakenPart;
     private boolean isRetired;
     private long ledMs;
     private long excludedUntilMs;
@@ -102,7 +103,7 @@ final class Voter implements Consensus.Owner {
         quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
         forks = new ForkWatch(reactor, replica, log, shardId);
         offers = new FloorOffers(log);
-        mending = new LogMending(reactor, log, claim, shardId);
+        mending = new LogMending(reactor, log, claim, shardId, replica::copyFrom);
         continuity = new ContinuityWatch(reactor.loop(), peers, log, claim, shared, shard);
         if (accepted != null) {
             continuity.allowLoss();
@@ -184,6 +185,11 @@ final class Voter implements Consensus.Owner {
         if (consensus == null && stateMachine != null && rule.mayStart() && !peers.isReplaced() && claim.holds()) {
             consensus = new Consensus(replicaId, shard().replicas(), reactor.loop(), log, this);
             continuity.start(isKnownWhole(), rule.hasAcceptedLoss());
+            if (hasTakenPart) {
+                // The directory's report would go on naming a leader that has just died.
+                reactor.view().witness(shardId, Shard.NO_REPLICA_ID);
+            }
+            hasTakenPart = true;
             consensus.start();
         }
     }

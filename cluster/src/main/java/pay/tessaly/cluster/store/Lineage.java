@@ -1,7 +1,11 @@
 package pay.tessaly.cluster.store;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -60,13 +64,18 @@ public record Lineage(List<Sample> samples, LogPosition end) implements Encodabl
     /** Whether no one log can have both histories. */
     public boolean conflictsWith(Lineage other) {
         List<LogPosition> theirs = other.positions();
-        return positions().stream().anyMatch(own -> theirs.stream().anyMatch(their -> !fitOneLog(own, their)))
-                || samples.stream()
-                        .anyMatch(own -> other.samples.stream()
-                                .anyMatch(their -> own.position.equals(their.position) && !own.equals(their)));
+        TreeMap<Long, LogPosition> byIndex = new TreeMap<>();
+        theirs.forEach(their -> byIndex.put(their.index(), their));
+        Map<LogPosition, Sample> byPosition = new HashMap<>();
+        other.samples.forEach(their -> byPosition.put(their.position, their));
+        // Their positions fit one log, so one that fits its two neighbours among them fits all.
+        return positions().stream()
+                        .anyMatch(own -> Stream.of(byIndex.floorEntry(own.index()), byIndex.ceilingEntry(own.index()))
+                                .anyMatch(their -> their != null && !fitOneLog(own, their.getValue())))
+                || samples.stream().anyMatch(own -> !own.equals(byPosition.getOrDefault(own.position, own)));
     }
 
-    /** For two that are both cut to their {@link #recent} samples: these must overlap, or a fork could lie before them. */
+    /** For two that may be cut to their {@link #recent} samples: these must overlap, or a fork could lie before them. */
     public boolean isProvedSameAs(Lineage other) {
         return equals(EMPTY)
                 || other.equals(EMPTY)

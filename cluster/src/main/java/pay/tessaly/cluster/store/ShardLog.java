@@ -133,6 +133,20 @@ public final class ShardLog {
         return state.salvage;
     }
 
+    /** What this log can give a peer that mends its own. One that is whole has only the entries that it has yet to apply. */
+    public Salvage spare(LogPosition wanted) {
+        if (state.salvage.at(wanted) != null) {
+            return state.salvage;
+        }
+        Salvage spare = new Salvage();
+        int previousTerm = state.applied.term();
+        for (LogItem item : state.unapplied) {
+            spare.add(new Salvage.Entry(previousTerm, item));
+            previousTerm = item.position().term();
+        }
+        return spare;
+    }
+
     /** Takes the entries that it had lost. They follow one that it has, and end where it once did. */
     public void regain(SequencedCollection<LogItem> entries) {
         truncateFrom(entries.getFirst().position().index());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
@@ -14,7 +13,7 @@ import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 
-/** The directory commits a setting that no placement can hold. */
+/** The directory is sent a setting that no placement can hold. */
 class BadCommandTest {
     private static final String ORDER = """
             {"shopper": "u", "currency": "USD", "payment_method": "tok_ok", "legs": [{"seller": "s", "amount": 5}]}""";
@@ -23,7 +22,7 @@ class BadCommandTest {
     private final World world = new World(time, Shape.small(time).withNodes(3, 0));
 
     @BeforeEach
-    void commitIt() {
+    void sendIt() {
         world.found();
         Reactor reactor = world.machine("n0").node().reactors().getFirst();
         var command = new DirectoryCommand.Configure(1, "split/1", "nonsense");
@@ -33,7 +32,6 @@ class BadCommandTest {
 
     @Test
     void theOtherShardsGoOn() {
-        assertThat(world.machines()).anyMatch(BadCommandTest::hasHalted);
         assertThat(sell("before")).isEqualTo("completed");
 
         world.machines().forEach(Machine::kill);
@@ -43,8 +41,8 @@ class BadCommandTest {
     }
 
     @Test
-    @ExpectedToFail(value = "bad-command-stops-every-replica", withExceptions = AssertionError.class)
     void theShardGoesOn() {
+        assertThat(world.machines()).noneMatch(BadCommandTest::hasHalted);
         assertThat(world.machines()).anyMatch(machine -> machine.leads(Shard.DIRECTORY_ID));
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -41,6 +42,14 @@ class FailingStateMachineTest {
         time.passMs(15_000);
         assertThat(world.machines()).anyMatch(FailingStateMachineTest::hasHalted);
         sellOnTheOtherShard("after", 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "bad-command-stops-every-replica", withExceptions = AssertionError.class)
+    void theShardGoesOn() {
+        acknowledgeWhatWasNeverOwed();
+
+        assertThat(world.machines()).anyMatch(machine -> machine.leads(FAILING_SHARD));
     }
 
     @Test

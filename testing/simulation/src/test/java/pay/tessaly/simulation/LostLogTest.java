@@ -47,6 +47,22 @@ class LostLogTest {
     }
 
     @Test
+    void anUnharmedReplicaThatLagsFillsAHoleThatBothOthersHave() {
+        world.machines().forEach(Machine::start);
+        time.passUntil(world::isReady, 60_000);
+        machine(2).cutPower();
+        world.client().await(() -> machine(0), "PUT", SALE + "-last?wait=9", Probe.CHECKOUT);
+        time.passMs(3000);
+        world.machines().forEach(Machine::cutPower);
+        IntStream.range(0, 2)
+                .forEach(node -> punch(node, 2, machine(node).disk().list("log").getFirst()));
+
+        assertAllIsBack();
+        assertThat(world.client().await("GET", SALE + "-last", "").text("status"))
+                .isEqualTo("completed");
+    }
+
+    @Test
     void entriesThatNoLogHasHaltTheShard() {
         IntStream.range(0, 3).forEach(node -> punch(node, 2));
 
@@ -111,8 +127,12 @@ class LostLogTest {
 
     /** Zeroes a stretch so many quarters into the node's last log file. */
     private void punch(int node, long quarters) {
+        punch(node, quarters, machine(node).disk().list("log").getLast());
+    }
+
+    private void punch(int node, long quarters, String name) {
         Machine machine = machine(node);
-        String file = "log/" + machine.disk().list("log").getLast();
+        String file = "log/" + name;
         byte[] log = requireNonNull(machine.disk().read(file));
         int used = log.length;
         while (log[used - 1] == 0) {

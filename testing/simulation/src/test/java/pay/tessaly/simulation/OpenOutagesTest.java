@@ -3,6 +3,7 @@ package pay.tessaly.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -10,6 +11,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.script.OldDisks;
+import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Shape;
@@ -112,6 +114,37 @@ class OpenOutagesTest {
 
         assertThat(five.time().passUntil(() -> five.machines().stream().anyMatch(each -> each.leads(1)), 30_000))
                 .isTrue();
+    }
+
+    /** The four see what they do in the last test. So no rule can pass both. */
+    @Test
+    void butNotIfTheThreeHaveGoneBackBehindTheFourthsBack() {
+        World five =
+                new World(new Timeline(1, null), world.shape().withNodes(5, 0).withReplicas(5, 5));
+        five.found();
+        Machine absent = five.machine("n0");
+        List<Machine> three = five.machines().subList(1, 4);
+        absent.cutPower();
+        five.time().passMs(30_000);
+        five.wires()
+                .censorWith((from, to, packet) ->
+                        Censor.without(packet, _ -> List.of(from, to).contains(five.machine("n4"))));
+        five.time().passMs(2000);
+        List<MemoryDisk> copies = three.stream().map(each -> each.disk().copy()).toList();
+        absent.start();
+        five.time().passMs(20_000);
+        String hold = Probe.CHECKOUT.replaceFirst("\\{", "{\"capture\": \"manual\", ");
+        five.client().await(() -> absent, "PUT", SALE + "?wait=9&until=authorized", hold);
+        five.time().passMs(1000);
+        absent.cutPower();
+        IntStream.range(0, three.size()).forEach(each -> three.get(each).replaceDisk(copies.get(each)));
+        five.wires().censorWith((_, _, packet) -> packet);
+        three.forEach(Machine::start);
+        five.time().passMs(20_000);
+        absent.start();
+
+        assertThat(five.client().await(three::getFirst, "GET", SALE, "").status())
+                .isEqualTo(200);
     }
 
     private boolean getsALeader() {

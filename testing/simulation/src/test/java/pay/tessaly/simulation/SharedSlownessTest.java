@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
@@ -13,7 +12,6 @@ import pay.tessaly.simulation.world.World;
 
 class SharedSlownessTest {
     @Test
-    @ExpectedToFail(value = "first-slow-disk-is-blamed", withExceptions = AssertionError.class)
     void disksThatAllSlowDownWithinASecondImpairNobody() {
         assertThat(LongStream.rangeClosed(1, 10).filter(SharedSlownessTest::impairsTheFirst))
                 .isEmpty();

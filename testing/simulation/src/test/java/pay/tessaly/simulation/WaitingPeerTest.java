@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -69,6 +70,24 @@ class WaitingPeerTest {
         assertServes(world);
     }
 
+    @Test
+    void andThoughOneOfTheTwoIsManyElectionsBehind() {
+        World world = founded();
+        time.passMs(3000);
+        MemoryDisk old = world.machine("n2").disk().copy();
+        for (int election = 0; election < 8; election++) {
+            world.machines().forEach(WaitingPeerTest::restart);
+            world.client().await("PUT", "/v1/checkouts/c" + election + "?wait=5", Probe.CHECKOUT);
+        }
+        world.machine("n1").kill();
+        world.client().await("PUT", "/v1/checkouts/last?wait=5", Probe.CHECKOUT);
+        cut(world, world.machine("n0"), world.machine("n2"));
+        world.machine("n2").replaceDisk(old);
+        world.machines().forEach(WaitingPeerTest::restart);
+
+        assertServes(world);
+    }
+
     /** The node between is from before the copy was made, so it agrees with both. Restarts put the fork far back. */
     @ParameterizedTest
     @ValueSource(ints = {0, 12})
@@ -102,6 +121,38 @@ class WaitingPeerTest {
                                 .anyMatch(shard -> world.machines().stream().anyMatch(each -> each.leads(shard))),
                         30_000))
                 .isFalse();
+    }
+
+    /** Above seven nodes a witness can also miss the refill by leaving the node's sample. */
+    @Test
+    void aWitnessThatMissedARefillMakesNoCurrentFolderLookOld() {
+        World world = new World(
+                time, Shape.small(time).withNodes(7, 0).withShards(1, 1).withLogSegmentBytes(1 << 20));
+        world.found();
+        Shard shard = world.placement().orElseThrow().shard(1);
+        Machine refilled = world.machine(shard.node(0));
+        Machine witness = world.machines().stream()
+                .filter(each -> world.placement().orElseThrow().shards().stream()
+                        .noneMatch(any -> any.involves(each.name()) && any.involves(refilled.name())))
+                .findFirst()
+                .orElseThrow();
+        for (int run = 0; run < 4; run++) {
+            restart(refilled);
+            time.passMs(3000);
+        }
+        witness.kill();
+        refilled.wipe();
+        refilled.start();
+        time.passMs(5000);
+        world.machine(shard.node(1)).kill();
+        time.passMs(25_000);
+
+        refilled.kill();
+        witness.start();
+        time.passMs(3000);
+        refilled.start();
+
+        assertServes(world);
     }
 
     private static Runnable cut(World world, Machine one, Machine other) {

@@ -106,7 +106,7 @@ public final class FiveCloseCalls implements Scenario {
         stage.letThrough(message -> message.isAmong(cast.leader, cast.a, cast.b));
         save(cast.leader);
 
-        stage.letThrough(message -> message.isAmong(cast.a, cast.c, cast.d));
+        stage.letThroughAfterAClaim(cast.a, List.of(cast.b), message -> message.isAmong(cast.a, cast.c, cast.d));
         restartOn(oldDisk, cast.a);
         stage.passMs(START_MS);
         oldOffer.arrival().run();

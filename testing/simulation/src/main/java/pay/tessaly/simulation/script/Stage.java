@@ -82,6 +82,17 @@ final class Stage {
         passes = which;
     }
 
+    /** The same, but a machine that is about to start hears each of these peers once, and so makes its claim. */
+    void letThroughAfterAClaim(Machine starting, List<Machine> peers, Predicate<PeerMessage> which) {
+        List<Machine> unheard = new ArrayList<>(peers);
+        passes = which.or(message -> (message.kind() == PeerMessage.Kind.PROBE
+                        && message.from() == starting
+                        && unheard.contains(message.to()))
+                || (message.kind() == PeerMessage.Kind.REPORT
+                        && message.to() == starting
+                        && unheard.remove(message.from())));
+    }
+
     /** From now on, only these machines get any messages but those between the replicas. */
     void keepInformed(Predicate<Machine> which) {
         hearsOthers = which;

@@ -1,0 +1,119 @@
+package pay.tessaly.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.Inspection;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.simulation.fault.Probe;
+import pay.tessaly.simulation.split.Censor;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Wires;
+import pay.tessaly.simulation.world.World;
+
+/** Copies of a shard's state, for a move or for a replica that has fallen behind. */
+class StateCopiesTest {
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(12, 1).withLogSegmentBytes(200));
+
+    @Test
+    void aMoveWaitsWhileTheDiskIsNearlyFull() {
+        world.found();
+        Machine spare = world.addMachine();
+        spare.start();
+        Set<Integer> copied = stallCopiesOf(spare, _ -> true);
+        assertThat(time.passUntil(() -> !copied.isEmpty(), 60_000)).isTrue();
+
+        spare.disk().setNearlyFull(true);
+        time.passMs(5000);
+        copied.clear();
+        time.passMs(10_000);
+        assertThat(copied).isEmpty();
+
+        spare.disk().setNearlyFull(false);
+        assertThat(time.passUntil(() -> !copied.isEmpty(), 60_000)).isTrue();
+    }
+
+    @Test
+    void movesHoldUpNoCopyOfAReplicaThatHasItsSeat() {
+        world.found();
+        Machine spare = world.addMachine();
+        spare.start();
+        int seated = 1;
+        Set<Integer> stalled = stallCopiesOf(spare, shard -> hasSeat(spare, seated) && shard != seated);
+        time.passMs(3000);
+        world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "");
+        assertThat(time.passUntil(() -> stalled.size() >= 3, 60_000))
+                .as("%s %s", stalled, world)
+                .isTrue();
+        Set<Machine> others = Set.copyOf(world.machines().subList(0, 3));
+
+        Runnable heal = world.wires().add(new Wires.Trouble(others, Set.of(spare), 1, 0, false));
+        for (int number = 0; number < 400; number++) {
+            world.client().call(world.machine("n1"), "PUT", "/v1/checkouts/c" + number, Probe.CHECKOUT, _ -> {});
+            time.passMs(20);
+        }
+        long index =
+                requireNonNull(world.machine("n1").inspect(seated)).applied().index();
+        heal.run();
+
+        assertThat(time.passUntil(
+                        () -> spare.inspect(seated) instanceof Inspection its
+                                && its.applied().index() >= index,
+                        1000))
+                .isTrue();
+    }
+
+    @Test
+    void aFollowerThatHasJustRestartedFromACopyNamesNoSilentLeader() {
+        World small = new World(time, world.shape().withShards(1, 1).withLogSegmentBytes(200));
+        small.found();
+        time.passUntil(small::areLeadersInPlace, 30_000);
+        Shard shard = small.placement().orElseThrow().shard(1);
+        Machine leader = small.machine(shard.node(shard.preferred()));
+        Machine behind = small.machine(shard.node(shard.succession().get(1)));
+        Runnable heal = small.wires().add(new Wires.Trouble(Set.of(leader), Set.of(behind), 1, 0, false));
+        for (int number = 0; number < 50; number++) {
+            small.client().call(leader, "PUT", "/v1/checkouts/c" + number, Probe.CHECKOUT, _ -> {});
+            time.passMs(100);
+        }
+        heal.run();
+        for (int waitedMs = 0; behind.inspect(1) != null; waitedMs++) {
+            assertThat(waitedMs).isLessThan(5000);
+            time.passMs(1);
+        }
+
+        small.wires()
+                .censorWith((_, to, packet) -> Censor.without(
+                        packet, each -> to == behind && each.type() == Message.Type.PEER && each.target() == 1));
+        time.passMs(500);
+
+        assertThat(behind.node().view().liveLeader(1)).isEqualTo(Shard.NO_REPLICA_ID);
+    }
+
+    private boolean hasSeat(Machine machine, int shard) {
+        return world.placement().orElseThrow().shard(shard).replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID;
+    }
+
+    /** Returns the shards whose copies it has asked for in vain. */
+    private Set<Integer> stallCopiesOf(Machine machine, IntPredicate shards) {
+        Set<Integer> asked = new TreeSet<>();
+        world.wires()
+                .censorWith((from, _, packet) -> Censor.without(packet, each -> {
+                    boolean stalls = from == machine && each.type() == Message.Type.FETCH && shards.test(each.target());
+                    if (stalls) {
+                        asked.add(each.target());
+                    }
+                    return stalls;
+                }));
+        return asked;
+    }
+}
