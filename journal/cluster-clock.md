@@ -38,8 +38,7 @@ That was true only among the nodes. The gateway is another machine, and nearly e
 A cold start has no earlier offset, so each node saves the time once a minute. That third fact settles a quarrel between the clocks and the gateway: a time before the last run is wrong,
 and of two later ones the earlier does less harm. A start within 5 minutes of the last run asks nobody and waits for nothing.
 The first version believed the clocks whenever it heard no `Date`. It passed in the simulation, and on real processes a cold start 30 days ahead voided every hold.
-The first guess, that the one request had been lost, was wrong: that test's adapter sends no `Date` at all. So clocks that are over two weeks past the last run now need a witness too, and until then the node goes on from its last run.
-That is only a guess, which any peer's confirmed time replaces, since this node may have been down for much longer than the others.
+The first guess, that the one request had been lost, was wrong: that test's adapter sends no `Date` at all. A limit of two weeks came next, so that a test cluster which was off for some days would need no operator.
+That left the same harm for smaller errors, so any start that is far from the last run now [waits for a witness](bugs/wrong-clocks-are-believed.md).
 
-**What is left.** Clocks that go wrong together with the gateway's are believed. So are clocks at a cold start that are less than two weeks ahead, if the gateway gives no `Date` within 10 s:
-otherwise a test cluster that was off for some days would need an operator. The limit was a day at first, which would have failed an older check that restarts three days later beside such an adapter. A node that has lost its folder has no last run to go by. Clocks that restart from the time of the last run, as on a machine with no clock battery, are believed until they step.
+**What is left.** Clocks that go wrong together with the gateway's are believed. Clocks that restart from the time of the last run, as on a machine with no clock battery, are believed until they step.

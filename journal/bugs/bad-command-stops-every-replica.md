@@ -12,11 +12,13 @@ The first fix caught only a command that couldn't be decoded. A review then foun
 
 The first fix had a second gap. The halted replica was closed, but its checkpoint still held the node's one write-ahead log back, so the other shards' traffic would have filled the disk. It is now read from the disk again and left unloaded, like one that waits for a repair. So it folds its part of the log into its checkpoint, serves its history to peers, and is deleted if its seat moves.
 
-**Cost.** One `try` for each batch. The simulation fails a run in which a node logs an exception, so a halt hides no bug from it.
+The directory's state is small and immutable. So its leader now applies each caller's command to a copy first, and refuses one that fails there. The other shards' leaders decode each caller's command, but can't copy their state.
+
+**Cost.** One `try` for each batch, and one more placement for each change of a setting. The simulation fails a run in which a node logs an exception, so a halt hides no bug from it.
 
 **Test.** `BadCommandTest` and `FailingStateMachineTest`.
 
-**Still open: the shard itself stops,** if all its replicas halt, until a build that can read the command runs. A replica can't tell a command that nobody can read from one that only it misreads, and a command may have changed the state before it fails. Skipping could then lose a commit unseen.
+**What has no fix: a shard of payments stops,** if all its replicas halt, until a build that can read the command runs. A replica can't tell a command that nobody can read from one that only it misreads, and a command may have changed the state before it fails. Skipping could then lose a commit unseen.
 
 We worked through a skip that all the replicas agree on, each going back to its checkpoint first. It is unsound. In one history no build ever read the command. In another the leader applied it and answered, all lost power before they wrote again, and they start on a build that misreads it.
-The disks are the same in both, and a skip loses a confirmed write in the second. Only the leader that proposed it, in the same run, knows that nobody was answered, and it can't know that each follower fails as well. No code was written for this. `BadCommandTest.theShardGoesOn` is expected to fail.
+The disks are the same in both, and a skip loses a confirmed write in the second. Only the leader that proposed it, in the same run, knows that nobody was answered, and it can't know that each follower fails as well. No code was written for this. `FailingStateMachineTest.theShardGoesOn` is expected to fail.

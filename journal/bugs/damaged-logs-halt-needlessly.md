@@ -22,8 +22,11 @@ It can't follow another's dead branch, or gain the marks that take it out.
 
 By our reading the first of the three bugs would still have come back with five replicas. So a mended replica renews its [claim](replaced-node-makes-two-majorities.md), and whoever hears of the longer log forgets its report of the shorter. No test stages that race.
 
+A later model-run test found that only damaged peers gave entries. So a hole in two logs halted a shard whose third replica was whole, and merely lagged. Such a peer now gives the entries that it has yet to apply,
+and for earlier ones the damaged replica copies its state first. That state is committed, and no further than the peer's own report.
+
 **What is left.** A shard still halts if an entry is lost on every disk that had it, if most replicas have also lost their summaries, or if checkpoints are damaged and the log before them is gone.
 
 **Cost.** A damaged replica keeps its replayed entries in memory until it has caught up.
 
-**Test.** `LostLogTest.logsWithHolesInDifferentPlacesRepairEachOther`. `damaged-logs` and `five-damaged-logs` now also stage absences and dead branches. Of 800 and 300 seeds, 68 and 15 halted, and none lost a checkout.
+**Test.** `LostLogTest.logsWithHolesInDifferentPlacesRepairEachOther` and `anUnharmedReplicaThatLagsFillsAHoleThatBothOthersHave`. `damaged-logs` and `five-damaged-logs` now also stage absences and dead branches. Of 800 and 300 seeds, 68 and 15 halted, and none lost a checkout.

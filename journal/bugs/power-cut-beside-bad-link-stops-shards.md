@@ -10,6 +10,8 @@
 
 **Fix.** Both have already shown the third their recent lineages, in order to talk to it. One that is behind now compares those with each other, and passes reports on if, for every shard that both showed, they overlap and don't conflict (`LineageCheck.vouchesFor`).
 
-**Cost.** A node keeps the few samples that each peer showed it. The shard still waits for the link if one of the two is so many elections behind the other, about three, that their samples don't overlap.
+The recent samples don't overlap if one of the two is about three elections behind. So a node that has waited for 3 s shows all of its own, which reach back about 500 elections.
 
-**Test.** `WaitingPeerTest.allStartBesideABadLinkThoughTheNodeBetweenIsBehind`. `aNodeThatIsBehindJoinsNoDrillsFolderToTheRealOne` fails if reports are passed on without the comparison.
+**Cost.** A node keeps the samples that each peer showed it. One that waits sends up to 12 kB for each shard to each peer, every 3 s.
+
+**Test.** `WaitingPeerTest.allStartBesideABadLinkThoughTheNodeBetweenIsBehind` and `andThoughOneOfTheTwoIsManyElectionsBehind`. `aNodeThatIsBehindJoinsNoDrillsFolderToTheRealOne` fails if reports are passed on without the comparison.

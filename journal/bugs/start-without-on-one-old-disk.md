@@ -1,6 +1,6 @@
 # start-without-on-one-old-disk
 
-**Found by** a model's reading of this project's manual. **Partly fixed.**
+**Found by** a model's reading of this project's manual. **Fixed,** where a peer or a gateway knows better.
 
 **How it shows.** A and X commit while B is cut off. X dies, and A restarts on an older copy of its folder. After `cluster start-without X`, those writes are gone, with no halt and no pause.
 
@@ -12,8 +12,8 @@ So the shard halts. It goes on with all its writes if X returns, and otherwise o
 We didn't count such a folder as lost in every start. Two old disks beside a current one would then halt, where they now catch up. Nor does every forced start pause intake: that saves no write, and nearly all are harmless.
 
 **What has no fix among the nodes.** B may have heard nothing of A since the copy was made, or have lost its last two seconds in a power cut. A and B then have the very disks that they would have if X and A had died as B was cut off.
-In that history the command must work, since nothing else brings the shard back. A synchronous archive tells the two apart. The gateway's feed would too, if a lost write moved money; that check wasn't built.
+In that history the command must work, since nothing else brings the shard back. A synchronous archive tells the two apart. So does the gateway's feed if a lost write moved money, and a forced start [is compared with it](all-old-disks-deny-sales.md).
 
 **Cost.** One small file, written at most once a second, and one more message with each ping. A forced start on a known old copy now halts even if nothing was lost.
 
-**Test.** `OpenOutagesTest.aForcedStartHaltsOnAFolderThatAPeerKnowsToBeOld`. `andOnOneThatNoPeerDoes` is expected to fail.
+**Test.** `OpenOutagesTest.aForcedStartHaltsOnAFolderThatAPeerKnowsToBeOld` and `andOnOneThatNoPeerDoes`.

@@ -17,12 +17,11 @@
 **What we first rejected.** Let X be silent. In one history A and B stop at noon with X out, and start again. In another they ran on with X, and are both put back to noon. Their disks and messages are the same in both.
 Up to 0.5 we served in both, so that a blackout beside a dead node needed no operator. We now wait in both. An old disk can't come to vouch through another, since it does so only after it has heard every peer or a running one.
 
-**What is left.** If every replica that had a write goes back, and all answer, nobody is waited for. Nothing among the nodes is then newer than the copies, so only something outside can tell: a synchronous archive, or the gateway's feed for a write that moved money.
-That check of the feed wasn't built. `start-without` has [a like gap](start-without-on-one-old-disk.md).
+If every replica that had a write goes back, and all answer, nobody is waited for. [The gateway's feed](all-old-disks-deny-sales.md) shows that.
 
 **Cost.** Without a synchronous archive, a blackout beside a dead node needs `start-without`, however long that node has been dead. A restart beside a node that is out takes 1 s longer. If a node with the wrong history has been serving and all the others restart, they wait until it is stopped and they are restarted.
 
-**Test.** `old-disks` and `five-old-disks`, with the planted `starting-peer-excuses`, `fork-unseen` and `drill-outvotes`, and `OpenOutagesTest.twoOldDisksLoseNothingWhileTheThirdNodeIsSilent`. `disksThatAllGoBackDenyNoSale` is expected to fail.
+**Test.** `old-disks` and `five-old-disks`, with the planted `starting-peer-excuses`, `fork-unseen` and `drill-outvotes`, and `OpenOutagesTest.twoOldDisksLoseNothingWhileTheThirdNodeIsSilent`.
 
 **With an archive it is gone,** since the store is such a thing that can't go back. A replica that starts beside no running peer takes [the archive's end as a floor](../restoring-the-archive.md#old-disks), so the old disks elect nobody. They catch up once X is heard,
 and otherwise a restore has everything. That holds for copies that are newer than the last base too. A store that is down [is waited for](old-directory-passes-with-archive.md).

@@ -1,19 +1,22 @@
 # wrong-clocks-are-believed
 
-**Found by** a model's reading of this project's manual and code. **Partly fixed.**
+**Found by** a model's reading of this project's manual and code. **Fixed,** wherever anything speaks against the clocks.
 
-**How it shows.** Nodes that start with clocks which are all ahead void holds and release funds early, and the ledger's time never goes back.
+**How it showed.** Nodes that started with clocks which were all ahead voided holds and released funds early, and the ledger's time never goes back.
 
-**Cause.** A start has no earlier offset to go by: see [the time of day](../cluster-clock.md).
+**Cause.** A start has no earlier offset to go by: see [the time of day](../cluster-clock.md). With no `Date` from a gateway, clocks were believed up to two weeks past the last run.
 
-**Fixed.**
+**Fix.**
 
-- A minority that started alone believed clocks up to two weeks past its last run. Beyond five minutes it now needs a witness, and until then goes on from its last run.
-- A node that restarted took the last `confirm-time`, of whatever age, for the present. Only a change of that setting now counts.
+- Nodes whose clocks are over five minutes from their last run lead no payments until a running peer, a gateway or an operator tells the time. The directory runs meanwhile, so `confirm-time` works.
+- A new cluster waits while its clocks are ahead of a gateway's `Date`.
+- A node with an empty folder confirms no time to peers that are waiting.
+- `confirm-time` counts only at the node that was asked, and the others follow that node. One that heard of it late used to take it for the present.
 
-**Still open.** Most clocks are believed at a first start, if the gateway's errs with them, and up to two weeks ahead at a full restart beside a gateway that sends no `Date`. Each time the nodes see just what they would if the clocks were right.
-So the only other rule is to ask an operator in both histories, after every stop of over five minutes. Until one came, holds would outlive their deadlines and entries would be dated too early. That wasn't built.
+**What failed.** An earlier fix went on from the time of the last run, which holds expiries and releases back. But if the stop was real, entries are then dated too early, and each new hold expires early by the length of the stop once the time is confirmed. Only waiting is right in both histories.
 
-**Cost.** A minority that starts alone after a real outage, with no `Date` to go by, dates its entries too early until a majority is back or an operator confirms the time.
+**What has no fix.** If the gateway's clock errs with the nodes', or a new or restored cluster hears no `Date`, every source agrees. No rule can tell that from right clocks.
 
-**Test.** `ClusterClockTest.aMinorityNeedsAWitnessForAShortStopToo` and `aTimeThatWasConfirmedBeforeTheStartIsNoWitness`. `clocksThatAllStartAWeekAheadAreNotBelieved` is expected to fail.
+**Cost.** After a stop of all nodes for over five minutes, payments wait for a gateway. If no adapter sends `Date`, they wait for `confirm-time`.
+
+**Test.** `UnwitnessedTimeTest`, and `ClusterClockTest.aStartFarFromTheLastRunWaitsForAWitness` and `aFirstStartWaitsWhileTheClocksAreAheadOfTheService`.

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.fault.FalseDeath;
+import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Shape;
@@ -84,6 +85,31 @@ class NamesakeTest {
     @ExpectedToFail(value = "replaced-machines-vouch-for-each-other", withExceptions = AssertionError.class)
     void norAnExactClone() {
         assertThat(makesASecondMajority(true, Folder.COPIED_AT_THE_CUT)).isFalse();
+    }
+
+    /** The clone and its one peer see what they would after a power cut from which the third node hasn't returned. */
+    @Test
+    void reachingTheArchivesEndLetsNoCloneSkipASilentPeer() {
+        world.found();
+        Enabling.atOnce(world);
+        time.passUntil(world::areLeadersInPlace, 30_000);
+        time.passMs(10_000);
+        Shard shard = world.placement().orElseThrow().shard(1);
+        List<Machine> inOrder = shard.succession().stream()
+                .map(each -> world.machine(shard.node(each)))
+                .toList();
+        Machine clone = world.addNamesake(inOrder.get(1), false);
+        clone.replaceDisk(inOrder.get(1).disk().copy());
+        Set<Machine> serving = Set.copyOf(inOrder.subList(0, 2));
+        Set<Machine> apart = Set.of(clone, inOrder.getLast());
+        world.wires().add(new Wires.Trouble(serving, apart, 1, 0, false));
+        world.wires().add(new Wires.Trouble(apart, serving, 1, 0, false));
+        inOrder.getLast().cutPower();
+        inOrder.getLast().start();
+        clone.start();
+
+        assertThat(time.passUntil(() -> apart.stream().anyMatch(each -> each.leads(1)), 30_000))
+                .isFalse();
     }
 
     private enum Folder {

@@ -133,8 +133,7 @@ class OpenOutagesTest {
         List<MemoryDisk> copies = three.stream().map(each -> each.disk().copy()).toList();
         absent.start();
         five.time().passMs(20_000);
-        String hold = Probe.CHECKOUT.replaceFirst("\\{", "{\"capture\": \"manual\", ");
-        five.client().await(() -> absent, "PUT", SALE + "?wait=9&until=authorized", hold);
+        five.client().await(() -> absent, "PUT", SALE + "?wait=9&until=authorized", RolledBackTest.HOLD);
         five.time().passMs(1000);
         absent.cutPower();
         IntStream.range(0, three.size()).forEach(each -> three.get(each).replaceDisk(copies.get(each)));

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.fault.FalseDeath;
@@ -22,6 +23,8 @@ import pay.tessaly.simulation.world.World;
 
 /** Every replica that had a write goes back to a copy of its folder. Only the gateway's feed can show that. */
 class RolledBackTest {
+    static final String HOLD = Probe.CHECKOUT.replaceFirst("\\{", "{\"capture\": \"manual\", ");
+
     private static final String SALE = "/v1/checkouts/sale";
     private static final String PAYOUTS = "/v1/sellers/probe/payouts/";
     private static final String PAYOUT = "{\"currency\": \"GBP\", \"amount\": 90}";
@@ -63,6 +66,16 @@ class RolledBackTest {
         restartOn(old.subList(0, 2));
 
         assertRefusals();
+    }
+
+    @Test
+    @ExpectedToFail(value = "all-old-disks-deny-sales", withExceptions = AssertionError.class)
+    void norAHoldThatLeftNoRow() {
+        List<MemoryDisk> old = copyAfterASale();
+        world.client().await("PUT", SALE + "?wait=9&until=authorized", HOLD);
+        restartOn(old);
+
+        assertThat(statusesOf(world, "GET", SALE, "")).doesNotContain(404);
     }
 
     @Test

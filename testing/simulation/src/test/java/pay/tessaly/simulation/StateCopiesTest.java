@@ -20,9 +20,13 @@ import pay.tessaly.simulation.world.World;
 
 /** Copies of a shard's state, for a move or for a replica that has fallen behind. */
 class StateCopiesTest {
+    private static final int NO_SHARD = -1;
+
     private final Timeline time = new Timeline(1, null);
     private final World world =
             new World(time, Shape.small(time).withNodes(3, 0).withShards(12, 1).withLogSegmentBytes(200));
+
+    private int deafShard = NO_SHARD;
 
     @Test
     void aMoveWaitsWhileTheDiskIsNearlyFull() {
@@ -54,16 +58,15 @@ class StateCopiesTest {
         assertThat(time.passUntil(() -> stalled.size() >= 3, 60_000))
                 .as("%s %s", stalled, world)
                 .isTrue();
-        Set<Machine> others = Set.copyOf(world.machines().subList(0, 3));
 
-        Runnable heal = world.wires().add(new Wires.Trouble(others, Set.of(spare), 1, 0, false));
+        deafShard = seated;
         for (int number = 0; number < 400; number++) {
             world.client().call(world.machine("n1"), "PUT", "/v1/checkouts/c" + number, Probe.CHECKOUT, _ -> {});
             time.passMs(20);
         }
         long index =
                 requireNonNull(world.machine("n1").inspect(seated)).applied().index();
-        heal.run();
+        deafShard = NO_SHARD;
 
         assertThat(time.passUntil(
                         () -> spare.inspect(seated) instanceof Inspection its
@@ -107,12 +110,12 @@ class StateCopiesTest {
     private Set<Integer> stallCopiesOf(Machine machine, IntPredicate shards) {
         Set<Integer> asked = new TreeSet<>();
         world.wires()
-                .censorWith((from, _, packet) -> Censor.without(packet, each -> {
+                .censorWith((from, to, packet) -> Censor.without(packet, each -> {
                     boolean stalls = from == machine && each.type() == Message.Type.FETCH && shards.test(each.target());
                     if (stalls) {
                         asked.add(each.target());
                     }
-                    return stalls;
+                    return stalls || (to == machine && each.type() == Message.Type.PEER && each.target() == deafShard);
                 }));
         return asked;
     }
