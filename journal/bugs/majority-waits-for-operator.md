@@ -19,8 +19,12 @@ The second row is a choice between letting X stand in and letting a replica rest
 
 Since 0.6 a blackout beside a node that is already out [waits too](two-old-disks-look-healthy.md), unless there is a synchronous archive.
 
-That proof doesn't cover such an archive, which has all that was confirmed. A majority that reaches its end could go on, once X can upload nothing more. A node's lease in the store ends only by a seal of the whole cluster, so that needs a fence for one node. It wasn't built.
+**What failed with such an archive.** It has all that was confirmed, so we let a majority that reaches its end skip any silent peer. That gave a shard two leaders in its first test.
+X may be alive beside A, while a copy of A starts beside B. On an idle shard the copy reaches the archive's end, and both pairs go on. The change was undone.
+
+A fence in the store would stop X from confirming more, but not its uploads that are on their way. The archive takes every upload to be of one committed history, so those could mix two.
+Keeping them apart takes a new epoch of the archive. Only the directory can begin one, and it is waiting too, with no archive that has all of its commits. `restore --take-over` does both steps, on an operator's word.
 
 **Cost.** None.
 
-**Test.** `cut-moves` has the late old host. `OpenOutagesTest.twoOfThreeServeAfterABlackout` is expected to fail.
+**Test.** `cut-moves` has the late old host. `OpenOutagesTest.twoOfThreeServeAfterABlackout` is expected to fail. `NamesakeTest.reachingTheArchivesEndLetsNoCloneSkipASilentPeer` fails with the change that was undone.

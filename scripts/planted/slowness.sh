@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # A slow node must be found, and stay found while it has no leaders.
-plant disk-not-timed slow-node health/DiskProbe 'writes.add(nowMs - progressMs);' '' 'Math.max(meanMs, sinceProgressMs)' meanMs
+plant disk-not-timed slow-node health/DiskProbe 'writes.add(lastMs);' '' 'Math.max(meanMs, sinceProgressMs)' meanMs
 plant no-load-test slow-node health/CpuCheck 'onProbation ? Math.max(waitMs, loadedMs) : waitMs' waitMs
 plant farthest-peer-counts slow-node health/NetworkProbe 'Long.MAX_VALUE' 0 'Math.min(leastMs,' 'Math.max(leastMs,'
 # Trouble that no other leader would cure must impair none.

@@ -36,6 +36,9 @@ public final class Consensus {
     /** An append has room for this many entries, unless they fill half a packet. */
     public static final int ENTRIES_AN_APPEND = 32;
 
+    /** A successor that hasn't stood by then, beyond the time that its disk may take, is taken to have stalled. */
+    private static final long HEIR_SILENCE_MS = 275;
+
     /** The replica around this member. */
     public interface Owner {
         void send(int replicaId, Encodable message);
@@ -74,6 +77,7 @@ public final class Consensus {
     private final Voting voting;
     private final Patience patience;
     private final Confirmations renewals;
+    private boolean gaveLastHeirUp;
     private LogPosition inherited = LogPosition.EMPTY;
 
     public Consensus(int replicaId, int replicas, Loop loop, ShardLog log, Owner owner) {
@@ -106,9 +110,13 @@ public final class Consensus {
         if (replicaId == leader()) {
             watch.onConnectionClosed();
         } else if (isLeader()) {
-            followers.doubt(replicaId, loop.nowMs());
-            member.giveUpTransferTo(replicaId);
+            giveUp(replicaId);
         }
+    }
+
+    private void giveUp(int follower) {
+        followers.doubt(follower, loop.nowMs());
+        member.giveUpTransferTo(follower);
     }
 
     /** For a leader: within this time, every earlier leader's lease has ended. */
@@ -208,6 +216,7 @@ public final class Consensus {
      */
     public void handOver(int successor) {
         int term = log.term();
+        watchHeir(successor);
         member.transferLeadership(
                 successor,
                 () -> loop.schedule(patience.extraMs(), () -> {
@@ -215,6 +224,21 @@ public final class Consensus {
                         replicate(RaftMember.NO_COMMANDS, false);
                     }
                 }));
+    }
+
+    /** Every other try gets the whole timeout, since a successor may only be far away. */
+    private void watchHeir(int successor) {
+        int term = log.term();
+        LogPosition last = log.last();
+        loop.schedule(HEIR_SILENCE_MS + 4 * patience.lastCommitMs(), () -> {
+            gaveLastHeirUp = !gaveLastHeirUp
+                    && member.leadsIn(term)
+                    && log.last().equals(last)
+                    && !hasAnsweredSince(successor, loop.nowMs() - HEIR_SILENCE_MS + LeaderWatch.STRAGGLERS_MS);
+            if (gaveLastHeirUp) {
+                giveUp(successor);
+            }
+        });
     }
 
     public void receive(int from, Decoder in) {

@@ -60,6 +60,10 @@ final class Patience {
         }
     }
 
+    long lastCommitMs() {
+        return commitTookMs;
+    }
+
     long extraMs() {
         return extraMs;
     }
