@@ -2,7 +2,7 @@ package pay.tessaly.cluster.route;
 
 /**
  * How long a reactor of a large cluster gathers messages before it sends them, since it has little for each peer. A checkout
- * waits for some twenty hops, so the times don't grow with the cluster. They do grow with the round trip to the relays: where
+ * waits for some twenty hops, so the times don't grow with the cluster. They do grow as the round trip to the relays rises: where
  * packets queue, fewer of them save more time than the wait costs.
  */
 final class Pace {

@@ -26,10 +26,16 @@ final class RelayMonitor {
         long pingedMs;
         long answeredPingMs;
         double roundTripMs;
+        long leastRoundTripMs = Long.MAX_VALUE;
 
         Peer(long nowMs) {
             pingedMs = nowMs - PING_EVERY_MS;
             answeredPingMs = nowMs - SILENT_MS;
+        }
+
+        /** What no pace can shorten. Even the quickest ping may have waited for a pace each way. */
+        long distanceMs() {
+            return Math.max(0, leastRoundTripMs - 2 * Pace.SHORTEST_CALLS_MS);
         }
 
         boolean isSilent(long nowMs) {
@@ -75,7 +81,7 @@ final class RelayMonitor {
         return !watch(address, nowMs).isSilent(nowMs);
     }
 
-    /** A moving average over all that it pings, but for answers so slow that their relay would be passed over. */
+    /** A moving average over all that it pings, less their distance, but for answers so slow that their relay would be passed over. */
     double usualRoundTripMs() {
         return usualRoundTripMs;
     }
@@ -100,14 +106,15 @@ final class RelayMonitor {
             double weight = peer.isSilent(nowMs) ? 1 : NEWEST_WEIGHT;
             peer.roundTripMs += weight * (nowMs - pingedMs - peer.roundTripMs);
             peer.answeredPingMs = pingedMs;
+            peer.leastRoundTripMs = Math.min(peer.leastRoundTripMs, nowMs - pingedMs);
             double bestMs = peers.values().stream()
                     .filter(each -> !each.isSilent(nowMs))
                     .mapToDouble(each -> each.roundTripMs)
                     .min()
                     .orElse(Double.MAX_VALUE);
             if (isFit((double) (nowMs - pingedMs), bestMs)) {
-                usualRoundTripMs +=
-                        NEWEST_WEIGHT_AMONG_ALL * (Math.min(nowMs - pingedMs, SILENT_MS) - usualRoundTripMs);
+                usualRoundTripMs += NEWEST_WEIGHT_AMONG_ALL
+                        * (Math.min(nowMs - pingedMs - peer.distanceMs(), SILENT_MS) - usualRoundTripMs);
             }
         }
     }

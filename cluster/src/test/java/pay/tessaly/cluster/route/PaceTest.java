@@ -25,6 +25,18 @@ class PaceTest {
     }
 
     @Test
+    void distanceDoesNotLengthenItButAQueueOnTheWayDoes() {
+        pingFor10Seconds(200);
+        assertThat(pace.callsMs()).isEqualTo(3);
+
+        pingFor10Seconds(300);
+        assertThat(pace.callsMs()).isEqualTo(10);
+
+        pingFor10Seconds(200);
+        assertThat(pace.callsMs()).isEqualTo(3);
+    }
+
+    @Test
     void oneSlowRelayDoesNotLengthenIt() {
         for (int ping = 0; ping < 50; ping++) {
             nowMs += 200;
