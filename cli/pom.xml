@@ -12,6 +12,12 @@
   <artifactId>tessaly-cli</artifactId>
   <description>The command line, and the commands that run a whole cluster on one machine.</description>
 
+  <properties>
+    <!-- A test class runs a cluster, so one more runs at a time for about every five cores. -->
+    <it.forks>0.19C</it.forks>
+    <it.tags>any() | none()</it.tags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>pay.tessaly</groupId>
@@ -121,8 +127,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- A test class runs a cluster, so one more runs at a time for about every five cores. -->
-          <forkCount>0.19C</forkCount>
+          <forkCount>${it.forks}</forkCount>
+          <groups>${it.tags}</groups>
           <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <tpay.launcher>${maven.multiModuleProjectDirectory}/tpay</tpay.launcher>

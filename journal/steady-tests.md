@@ -20,4 +20,8 @@ All three came from an election:
 
 **Rejected.** Rerunning failed tests would also hide the product's own races.
 
-**Left.** `BenchIT`, `ReshapeIT`, the demo and the black-box check have limits on the share of work that is accepted, so a machine that stalls for seconds can still fail them.
+**Waiting hid refusals.** With every retriable answer repeated for a minute, a healthy cluster could refuse for 59 s and pass. Beside the whole simulation, though, a refusal is often right. So the tests that limit refusals now run after the rest, half as many at a time. Among them is the tour of every API call, where the first answer counts. A refusal is repeated there only after a call that took over 500 ms or a change of leaders, and for 3 s at most. No answer shows a leader's term, so a leader that is elected again counts only as a stall. The other tests still repeat, and print what they were told.
+
+**A wait for a slow node.** At a load over 100, `GatewaySettingsIT` once waited a minute in vain for a restarted node to call its gateway. Its logs were gone. The likely cause is by design: a node that is slower than its peers leads nothing, for up to 40 s after each relapse. The test now counts only sales at which that node is ready, and shows the node's log if it fails.
+
+**Left.** A machine that stalls for seconds can still fail the tests that run alone.

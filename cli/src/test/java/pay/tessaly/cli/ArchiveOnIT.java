@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static pay.tessaly.cli.Patience.answerTo;
 import static pay.tessaly.cli.Patience.eventually;
 import static pay.tessaly.cli.SmallCluster.await;
 
@@ -16,6 +17,7 @@ import pay.tessaly.cli.local.ArchiveReport;
 import pay.tessaly.cli.local.Secrets;
 
 /** The life of an archive in a folder, on real processes: turned on, lost for a while, replaced and sealed. */
+@Alone
 class ArchiveOnIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
@@ -48,6 +50,11 @@ class ArchiveOnIT {
     }
 
     private void refusesWhatIsNoSharedFolder(SmallCluster cluster) throws Exception {
+        FirstAnswers calls = new FirstAnswers(cluster.api(1));
+        assertThat(calls.send("PUT", ArchiveReport.PATH, "{\"url\": \"no-such-folder\"}")
+                        .status())
+                .isEqualTo(422);
+        assertThat(calls.send("DELETE", ArchiveReport.PATH, "").status()).isEqualTo(200);
         assertThat(tpay(cluster, 1, "archive", "enable", "not/mounted")).contains("there is no folder");
         Files.writeString(folder.resolve("a-file"), "");
         assertThat(tpay(cluster, 1, "archive", "enable", "a-file")).contains("can't use the archive");
@@ -65,17 +72,18 @@ class ArchiveOnIT {
 
         cluster.awaitRefusal(1, "refused", 429, "archive");
         cluster.read(2, "/v1/checkouts/archived");
-        eventually(() ->
-                assertThat(tpay(cluster, 1, "cluster", "status")).contains("Payments wait for it", "is it mounted?"));
+        assertThat(tpay(cluster, 1, "cluster", "status")).contains("Payments wait for it", "is it mounted?");
 
         Files.delete(archive);
         Files.move(away, archive);
-        cluster.complete(1, "refused");
         await("every node has it again", () -> problems(cluster) == 0);
+        assertThat(answerTo(() -> cluster.api(1).get("/v1/checkouts/refused")).status())
+                .isEqualTo(404);
+        cluster.complete(1, "refused");
     }
 
     private static int problems(SmallCluster cluster) throws InterruptedException {
-        return cluster.api(1).get(ArchiveReport.PATH).json().path("problems").size();
+        return cluster.read(1, ArchiveReport.PATH).path("problems").size();
     }
 
     private static Path onlyChildOf(Path parent) throws IOException {

@@ -12,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Whole runs against real processes. A failed test leaves its logs and data behind. */
+@Alone
 class BenchIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -33,6 +35,7 @@ import pay.tessaly.cluster.store.ShardFiles;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DamagedDataIT {
     private static final int CHECKOUTS = 20;
+    private static final int MOST_WIPES = 20;
     private static final Pattern LOSS_NAME = Pattern.compile("--accept-data-loss=(\\w+)");
 
     private SmallCluster cluster;
@@ -94,6 +97,19 @@ class DamagedDataIT {
         }
     }
 
+    /** No shard has had a second checkpoint yet, so the log is needed from its start. */
+    @Test
+    @Order(0)
+    void aDamagedHeaderOfTheLogIsNoticed() throws Exception {
+        LocalNode node = cluster.node(3);
+        node.process().kill();
+        flipBit(node.data().resolve("log/1"), 5);
+        node.process().start();
+
+        cluster.awaitLog(3, "log/1 is damaged at byte 0;");
+        cluster.awaitCurrent(3);
+    }
+
     @Test
     @Order(3)
     void aNodeOfAnotherClusterIsTurnedAway() throws Exception {
@@ -124,14 +140,17 @@ class DamagedDataIT {
     private void copySecondShardToThirdNode() throws Exception {
         LocalNode node = cluster.node(3);
         Path log = cluster.folder.resolve("n3.log");
-        SmallCluster.await("n3 copies shard 2", () -> {
+        for (int wipe = 0; wipe < MOST_WIPES; wipe++) {
             node.process().kill();
             node.wipeDisk();
             int logged = Files.readString(log).length();
             node.process().start();
             cluster.awaitCurrent(3);
-            return Files.readString(log).substring(logged).contains("shard 2 goes from entry 0");
-        });
+            if (Files.readString(log).substring(logged).contains("shard 2 goes from entry 0")) {
+                return;
+            }
+        }
+        throw new AssertionError("n3 never copied shard 2");
     }
 
     @Test
@@ -140,30 +159,41 @@ class DamagedDataIT {
         copySecondShardToThirdNode();
         LocalNode node = cluster.node(3);
         // What lies before the checkpoints isn't needed, and a bad last write counts as torn.
-        int neededRecord = sellAndFindInLog("needed");
+        Path segment = sellAndFindInLog("needed");
         sellAndFindInLog("last-write");
         node.process().kill();
         flipBit(node.data().resolve("shards/1/checkpoint"), -1);
         flipBit(node.data().resolve("shards/2/history"), 30);
         Path index = Files.createDirectories(node.data().resolve("shards/3/index"));
         Files.write(index.resolve(ShardFiles.START + "-999999"), new byte[200]);
-        flipBit(node.data().resolve("log/1"), 5);
-        flipBit(node.data().resolve("log/1"), neededRecord);
+        flipBit(segment, Files.readString(segment, ISO_8859_1).indexOf("needed"));
+        Files.writeString(cluster.folder.resolve("n3.log"), "");
         node.process().start();
 
         cluster.awaitLog(3, "shard 1 has no intact checkpoint");
         cluster.awaitLog(3, "shards/2/history is damaged");
         cluster.awaitLog(3, "it is rebuilt from the history");
-        cluster.awaitLog(3, "log/1 is damaged");
+        cluster.awaitLog(3, "log/" + segment.getFileName() + " is damaged");
         cluster.awaitCurrent(3);
     }
 
-    private int sellAndFindInLog(String id) throws Exception {
-        Path log = cluster.node(3).data().resolve("log/1");
+    /** Returns the first of n3's segments that has it. */
+    private Path sellAndFindInLog(String id) throws Exception {
+        Path log = cluster.node(3).data().resolve("log");
         cluster.complete(1, id);
-        SmallCluster.await(
-                "n3 logs " + id, () -> Files.readString(log, ISO_8859_1).contains(id));
-        return Files.readString(log, ISO_8859_1).indexOf(id);
+        List<Path> found = new ArrayList<>();
+        SmallCluster.await("n3 logs " + id, () -> {
+            try (Stream<Path> files = Files.list(log)) {
+                for (Path segment : files.toList()) {
+                    if (segment.getFileName().toString().matches("\\d+")
+                            && Files.readString(segment, ISO_8859_1).contains(id)) {
+                        found.add(segment);
+                    }
+                }
+            }
+            return !found.isEmpty();
+        });
+        return Collections.min(found);
     }
 
     /** A negative offset counts from the end. */
@@ -211,7 +241,12 @@ class DamagedDataIT {
                         .isEqualTo("completed");
             }
             cluster.awaitRefusal(1, "after-the-loss", 503, "paused");
-            answerTo(() -> cluster.api(1).send("POST", "/v1/intake/checkouts/resume", ""));
+            assertThat(answerTo(() -> cluster.api(1).get("/v1/checkouts/after-the-loss"))
+                            .status())
+                    .isEqualTo(404);
+            assertThat(answerTo(() -> cluster.api(1).send("POST", "/v1/intake/checkouts/resume", ""))
+                            .status())
+                    .isEqualTo(200);
             cluster.complete(1, "after-the-loss");
             assertThat(cluster.read(1, "/v1/accounts/gateway:clearing?currency=USD")
                             .path("debits")

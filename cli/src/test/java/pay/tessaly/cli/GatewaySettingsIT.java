@@ -3,6 +3,7 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import pay.tessaly.cli.local.Ports;
 import pay.tessaly.gatewaysimulator.GatewayControl;
 
 /** A node that is told something else about the gateway than the founder was. */
+@Alone
 class GatewaySettingsIT {
     @Test
     void aNewAddressMustBeTheOldGatewayAndTheShortestKeyLifetimeCounts(@TempDir Path folder) throws Exception {
@@ -25,20 +27,26 @@ class GatewaySettingsIT {
             URI renamed = URI.create(
                     "http://localhost:" + cluster.processes.gatewayUrl().getPort());
             try (Tpay restarted = cluster.runAt(renamed, node, "--gateway-key-ttl=15m")) {
-                cluster.awaitReady(3);
-                SmallCluster.await("n3 calls its gateway", () -> {
-                    cluster.complete(1, "c" + System.nanoTime());
-                    return cluster.api(3)
-                            .get("/metrics")
-                            .text()
-                            .matches("(?s).*calls_total\\{result=\"succeeded\"} [1-9].*");
-                });
+                awaitCallOfThirdNode(cluster, restarted);
                 cluster.node(2).process().kill();
                 cluster.node(2).process().start();
                 cluster.awaitLog(2, "this one uses 900 s too");
                 restarted.process().destroyForcibly();
             }
         }
+    }
+
+    /** It needs a shard to lead. A node that is slower than its peers gets none, and is unready meanwhile, so that time doesn't count. */
+    private static void awaitCallOfThirdNode(SmallCluster cluster, Tpay third) throws Exception {
+        for (int sale = 0; sale < 120; sale++) {
+            cluster.awaitReady(3);
+            cluster.complete(1, "c" + sale);
+            if (cluster.api(3).get("/metrics").text().matches("(?s).*calls_total\\{result=\"succeeded\"} [1-9].*")) {
+                return;
+            }
+            Thread.sleep(400);
+        }
+        throw new AssertionError("n3 never called its gateway, and logged:\n" + Files.readString(third.log()));
     }
 
     private static void refuseAnotherGateway(SmallCluster cluster, LocalNode node) throws Exception {

@@ -1,7 +1,6 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static pay.tessaly.cli.Patience.answerTo;
 
 import com.networknt.schema.InputFormat;
 import com.networknt.schema.SchemaRegistry;
@@ -36,6 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Holds the document that a running node serves against that node's answers, and against a public generator. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Alone
 class OpenApiIT {
     private static final String JAVA =
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -125,17 +125,24 @@ class OpenApiIT {
     @Test
     void everyCallTakesAndAnswersWhatTheDocumentSays() throws Exception {
         Set<String> called = new HashSet<>();
+        FirstAnswers calls = new FirstAnswers(node);
         String found = "";
         SoftAssertions softly = new SoftAssertions();
         for (String line : Files.readAllLines(resource("api-tour.txt"))) {
             if (line.startsWith("await ")) {
                 found = await(line.split(" ")[1], line.split(" ")[2]);
             } else if (!line.isEmpty() && !line.startsWith("#")) {
-                called.add(check(line.replace("FOUND", found).replace("SELF", url), softly));
+                called.add(check(line.replace("FOUND", found).replace("SELF", url), calls, softly));
             }
         }
         softly.assertThat(called).as("the calls in api-tour.txt").containsAll(OpenApi.described());
         softly.assertAll();
+    }
+
+    @Test
+    void noShardStartsWithoutAPeerThatRuns() throws Exception {
+        Answer answer = new FirstAnswers(node).send("POST", "/v1/cluster/nodes/n3/start-without", "");
+        assertThat(answer.status()).as(answer.text()).isEqualTo(409);
     }
 
     private String await(String target, String pointer) throws InterruptedException {
@@ -153,7 +160,7 @@ class OpenApiIT {
     }
 
     /** Returns the call's method and path, as the document has them. */
-    private String check(String line, SoftAssertions softly) throws InterruptedException {
+    private String check(String line, FirstAnswers calls, SoftAssertions softly) throws InterruptedException {
         String[] parts = line.split(" ", 4);
         String method = parts[1];
         URI target = URI.create(parts[2]);
@@ -178,7 +185,7 @@ class OpenApiIT {
                     .isEmpty();
             if (parts[0].startsWith("2")
                     && operation.at("/requestBody/required").asBoolean()) {
-                softly.assertThat(node.send(method, parts[2], "").status())
+                softly.assertThat(calls.send(method, parts[2], "").status())
                         .as("%s with no body", line)
                         .isIn(400, 422);
             }
@@ -188,7 +195,7 @@ class OpenApiIT {
                     .isFalse();
         }
 
-        Answer answer = answerTo(() -> node.send(method, parts[2], body));
+        Answer answer = calls.send(method, parts[2], body);
 
         String status = Integer.toString(answer.status());
         softly.assertThat(status).as("%s: %s", line, answer.text()).matches(parts[0].replace('x', '.'));

@@ -1,6 +1,8 @@
 package pay.tessaly.cli;
 
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import pay.tessaly.cli.local.AdminClient.Answer;
 import pay.tessaly.cli.local.Founding.Call;
 
@@ -29,13 +31,19 @@ final class Patience {
         }
     }
 
-    /** Repeats a call that got no answer or was told to try again, as a client should. A 500 is a fault, and is returned. */
+    /** Repeats a call that got no answer or was told to try again, as a client should. {@link FirstAnswers} is stricter. */
     static Answer answerTo(Call call) throws InterruptedException {
+        Set<String> refusals = new LinkedHashSet<>();
         for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL)) {
             Answer answer = call.send();
-            if (!answer.isRetriable() || answer.status() == 500 || isOver(startNanos)) {
+            if (!isRefusal(answer) || isOver(startNanos)) {
+                if (!refusals.isEmpty()) {
+                    System.out.printf(
+                            "Repeated for %d ms: %s%n", (System.nanoTime() - startNanos) / 1_000_000, refusals);
+                }
                 return answer;
             }
+            refusals.add(answer.status() + " " + answer.detail());
         }
     }
 
@@ -47,6 +55,11 @@ final class Patience {
                 return answer;
             }
         }
+    }
+
+    /** A 500 is a fault. */
+    static boolean isRefusal(Answer answer) {
+        return answer.isRetriable() && answer.status() != 500;
     }
 
     private static boolean isOver(long startNanos) {

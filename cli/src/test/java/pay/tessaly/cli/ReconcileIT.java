@@ -1,7 +1,6 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static pay.tessaly.cli.Patience.eventually;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -242,13 +241,13 @@ class ReconcileIT {
                 "{'operation':'" + operation("payout_paid", "repaid") + "','amount':25}");
         market.await("/v1/late-facts", page -> Collections.frequency(page.findValuesAsString("currency"), "NOK") == 3);
 
-        eventually(() -> assertThat(market.tpay(0, "checkout", "refunds", "undone"))
+        assertThat(market.tpay(0, "checkout", "refunds", "undone"))
                 .contains("FAILED_LATE")
-                .containsPattern("succeeded +true +repaid"));
-        eventually(() -> assertThat(market.tpay(0, "checkout", "timeline", "undone"))
+                .containsPattern("succeeded +true +repaid");
+        assertThat(market.tpay(0, "checkout", "timeline", "undone"))
                 .containsPattern("unpaid +1000 +succeeded +true")
-                .containsPattern("repaid +1000 +succeeded +op_"));
-        eventually(() -> assertThat(market.tpay(0, "payout", "list", "repaid")).containsPattern("NOK +500 +25"));
+                .containsPattern("repaid +1000 +succeeded +op_");
+        assertThat(market.tpay(0, "payout", "list", "repaid")).containsPattern("NOK +500 +25");
         try (Tessaly client = new Tessaly(market.cluster.nodeUrls(), market.secrets.adminKey())) {
             assertThat(client.listRefunds("undone"))
                     .extracting(Refund::failedLate)

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
+@Alone
 class ReleaseIT {
     private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]+)");
     private static final Pattern PATH = Pattern.compile("\\b(?:examples|scripts|deploy|workloads)/[\\w./-]*\\w");

@@ -22,6 +22,7 @@ import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.cli.operate.ClusterReport;
 
 /** What an operator does to a cluster's nodes, under load and with an audit. */
+@Alone
 class ReshapeIT {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

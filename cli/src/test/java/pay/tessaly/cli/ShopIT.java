@@ -16,6 +16,7 @@ import pay.tessaly.cli.local.AdminClient;
 
 /** The example shop as its page says to run it, and 3-D Secure from the commands. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Alone
 class ShopIT {
     private static final String BUY =
             "checkout create %s --shopper u --currency USD --token tok_3ds --leg s:100 --manual";
@@ -56,7 +57,7 @@ class ShopIT {
         assertThat(pass(asked)).isEqualTo(303);
         assertThat(tpay(0, "checkout resume passes")).containsPattern("status: +authorized");
 
-        String late = tpay(3, BUY.formatted("late") + " --return-url https://shop.example/back --challenge-timeout 10");
+        String late = tpay(3, BUY.formatted("late") + " --return-url https://shop.example/back --challenge-timeout 3");
         assertThat(tpay(0, "checkout get late --wait 60")).contains("timed_out");
         assertThat(pass(late)).isEqualTo(409);
     }

@@ -1,8 +1,6 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static pay.tessaly.cli.Patience.answerTo;
-import static pay.tessaly.cli.Patience.finalAnswerTo;
 
 import java.net.URI;
 import java.nio.file.Path;
@@ -18,6 +16,7 @@ import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Proc;
 import pay.tessaly.cli.local.Secrets;
 
+@Alone
 class UpIT {
     private static final String ORDER = """
             {"shopper": "u-1", "currency": "USD", "payment_method": "tok_visa",
@@ -34,8 +33,8 @@ class UpIT {
         try (Tpay up = Tpay.start(folder, "up")) {
             url = up.await("Nodes: +(\\S+)\\s");
             key = up.await("Key: +(\\S+)\\s");
-            AdminClient.Answer answer = finalAnswerTo(
-                    () -> new AdminClient(URI.create(url), key).send("PUT", "/v1/checkouts/order-1?wait=10", ORDER));
+            AdminClient.Answer answer = new FirstAnswers(new AdminClient(URI.create(url), key))
+                    .send("PUT", "/v1/checkouts/order-1?wait=10", ORDER);
             assertThat(answer.json().path("status").asString())
                     .as(answer.text())
                     .isEqualTo("completed");
@@ -50,8 +49,8 @@ class UpIT {
 
         try (Tpay up = Tpay.start(folder, "up")) {
             up.await("(is serving)");
-            AdminClient.Answer balance = answerTo(
-                    () -> new AdminClient(URI.create(url), key).get("/v1/accounts/seller:s-17:payable?currency=USD"));
+            AdminClient.Answer balance = new FirstAnswers(new AdminClient(URI.create(url), key))
+                    .send("GET", "/v1/accounts/seller:s-17:payable?currency=USD", "");
             assertThat(balance.json().path("balance").asLong(0))
                     .as(balance.text())
                     .isEqualTo(2599 - 260 - 193);
@@ -79,14 +78,7 @@ class UpIT {
 
         try (Tpay up = Tpay.start(folder, "up")) {
             up.await("(is serving)");
-            // It is on at once, but on a busy machine a node that has just started may find the store slow.
-            SmallCluster.await("every node can use it", () -> {
-                try (Tpay status = Tpay.start(folder, "archive", "status")) {
-                    int exit = status.process().waitFor();
-                    assertThat(status.log()).content().contains("../archive is on");
-                    return exit == 0;
-                }
-            });
+            assertThat(Tpay.start(folder, "archive", "status").expectExit(0)).contains("../archive is on");
         }
     }
 

@@ -34,7 +34,7 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
                 progress);
     }
 
-    /** For the nodes of {@code up}, {@code demo} and {@code bench}. An archive that was deleted is made anew, and a half-made one is waited for. */
+    /** For the nodes of {@code up}, {@code demo} and {@code bench}. An archive that was deleted is made anew. It returns once every node can use it. */
     void keepIn(Path folder, boolean trails) throws InterruptedException {
         boolean isEmpty;
         try (Stream<Path> content = Files.list(Files.createDirectories(folder.resolve(LOCAL_FOLDER)))) {
@@ -46,7 +46,7 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
         ArchiveReport report = report();
         boolean isThere = report.json().path("url").asString("").equals(url);
         if (report.isOff() || isThere) {
-            enable(url, isThere && isEmpty, trails);
+            await(enable(url, isThere && isEmpty, trails), latest -> !latest.hasProblems());
         }
     }
 
@@ -96,7 +96,11 @@ public record ArchiveEnabling(Caller cluster, Consumer<String> progress) {
     }
 
     private ArchiveReport putAndAwait(JsonNode body, Predicate<ArchiveReport> isDone) throws InterruptedException {
-        ArchiveReport report = new ArchiveReport(cluster.send("PUT", ArchiveReport.PATH, body.toString()));
+        return await(new ArchiveReport(cluster.send("PUT", ArchiveReport.PATH, body.toString())), isDone);
+    }
+
+    private ArchiveReport await(ArchiveReport first, Predicate<ArchiveReport> isDone) throws InterruptedException {
+        ArchiveReport report = first;
         long shownNanos = System.nanoTime();
         while (!isDone.test(report)) {
             Thread.sleep(POLL);
