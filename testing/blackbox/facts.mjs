@@ -67,6 +67,11 @@ export class Facts {
     return Math.min(...calls.map(({ sent }) => sent));
   }
 
+  /** When a client first asked to end this hold, or a part of it. @param {string} path */
+  askedToEnd(path) {
+    return Math.min(...["capture", "cancel", "leg-capture", "leg-cancel"].map((verb) => this.asked(path, verb)));
+  }
+
   /** A checkout's legs that have a sale, with the amounts that it goes by. @param {Answer | undefined} checkout */
   soldLegs(checkout) {
     const { per_leg, status, legs = [] } = checkout ?? {};

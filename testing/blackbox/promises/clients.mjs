@@ -238,9 +238,7 @@ export const CLIENT_PROMISES = [
     name: "A hold says when it ends, and waits for its capture or cancel",
     check(facts, expect) {
       for (const { path, body } of facts.saved.filter(({ body }) => body?.capture === "manual")) {
-        const released = Math.min(
-          ...["capture", "cancel", "leg-capture", "leg-cancel"].map((verb) => facts.asked(path, verb)),
-        );
+        const released = facts.askedToEnd(path);
         const authorized = facts.heard(path, ({ status }) => status === "authorized");
         for (const { sent, done, answer } of facts.callsOn(path).filter(isOk)) {
           if (sent > authorized && done < released) expect(answer.status === "authorized", path, body, answer);

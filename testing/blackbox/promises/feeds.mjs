@@ -40,7 +40,7 @@ export const FEED_PROMISES = [
   {
     name: "Each outcome is one event, in time",
     check(facts, expect) {
-      const { eventTail } = facts.evidence;
+      const { eventTail, oldUntil, lost } = facts.evidence;
       const outcomes = eventTail.items
         .map((event, index) => ({ ...event, index }))
         .filter(({ type }) => /^(checkout|refund|payout)\./.test(type) && !NOT_OUTCOMES.includes(type));
@@ -49,6 +49,10 @@ export const FEED_PROMISES = [
         const returns = facts.moved(path, "payout_return").map(() => "returned");
         const due = (final.status === "returned" ? ["paid", ...returns] : [final.status]).map((is) => `${type}.${is}`);
         const wasHeld = body?.capture === "manual" && eventsOf(path)[0]?.type === "checkout.authorized";
+        // Only a hold that never waited for its client has no event. Nor has one that an old build or a restore made.
+        const waited = facts.heard(path, ({ status }) => status === "authorized") < facts.askedToEnd(path);
+        if (body?.capture === "manual" && waited && facts.asked(path, "put") > Math.max(oldUntil, lost?.to ?? 0))
+          expect(wasHeld, path, "checkout.authorized", eventsOf(path));
         const events = eventsOf(path).slice(wasHeld ? 1 : 0);
         const types = events.map((event) => event.type);
         const isInTime = cameInTime(eventTail, events[0]?.index ?? 0, facts.heard(path));

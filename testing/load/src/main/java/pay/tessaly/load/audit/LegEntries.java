@@ -90,7 +90,9 @@ record LegEntries(
         long kept = -total(Accounts.CLEARING) - total(funding);
         require(
                 kept == terms.amount() - (shown.refunded() == null ? 0 : shown.refunded())
-                        && Math.abs(-total(Accounts.CLEARING) * terms.amount() - terms.card() * kept) < terms.amount(),
+                        && -total(Accounts.CLEARING)
+                                == terms.card()
+                                        - OrderAudit.cardShare(terms.card(), terms.amount(), terms.amount() - kept),
                 Promise.ENTRIES,
                 "should give the card and its source their shares of " + shown);
         require(

@@ -130,17 +130,22 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                 facts);
     }
 
-    /** It is taken from the answer, if that is within one unit of pro rata. */
     private long cardOf(ShownOrder.Leg shown, MarketOrder.Leg leg) {
         ShownOrder.Terms terms = shown.capture();
         if (leg.funded() == 0 || leg.funded() == leg.amount() || terms == null) {
             return leg.funded() == 0 ? leg.captured() : 0;
         }
-        require(
-                isShare(terms.card(), leg.amount() - leg.funded(), leg),
-                Promise.MEANING,
-                "shows " + shown + " for " + leg);
-        return terms.card();
+        long card = cardShare(leg.amount() - leg.funded(), leg.amount(), leg.captured());
+        require(terms.card() == card, Promise.MEANING, "shows " + shown + " for " + leg);
+        return card;
+    }
+
+    /** Each side's share is rounded down. An odd unit goes to the side whose next unit is due first, and in a tie to the source. */
+    static long cardShare(long card, long whole, long part) {
+        long funded = whole - card;
+        long ofCard = card * part / whole;
+        long ofSource = funded * part / whole;
+        return (ofCard + 1) * funded < (ofSource + 1) * card ? part - ofSource : ofCard;
     }
 
     private static boolean isShare(long share, long whole, MarketOrder.Leg leg) {
@@ -162,7 +167,7 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                 + seen.fullRefund + "', and the gateway has " + refunds;
         require(
                 single.size() <= 1
-                        && Math.abs(toCard * leg.captured() - card * gross) < leg.captured()
+                        && toCard == cardShare(card, leg.captured(), gross)
                         && (rest.isEmpty() || (seen.order().refundsAll() && rest.equals(List.of(left)))),
                 Promise.ONCE,
                 facts);
