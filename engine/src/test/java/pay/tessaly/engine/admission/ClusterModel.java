@@ -63,6 +63,10 @@ final class ClusterModel {
         retries = true;
     }
 
+    void reseed(long seed) {
+        random.setSeed(seed);
+    }
+
     void stall(long forMs) {
         busyUntilMs = Math.max(busyUntilMs, nowMs) + forMs;
     }

@@ -56,7 +56,14 @@ class PendingWritesTest {
     @ParameterizedTest
     @ValueSource(ints = {150, 250, 350})
     void laterStallsDoNotKeepAnOverloadAlive(int stallMs) {
+        for (long seed = 1; seed <= 20; seed++) {
+            expectOverloadToEndAmongStalls(stallMs, seed);
+        }
+    }
+
+    private static void expectOverloadToEndAmongStalls(int stallMs, long seed) {
         ClusterModel node = warm(11_000, 5, 7000);
+        node.reseed(seed);
         node.retryRefusals();
         node.offer(22_000, 10_000);
         double[] shares = new double[15];

@@ -63,8 +63,7 @@ final class EvictedOrders {
     }
 
     private void hold(String id, String order) {
-        client.await("PUT", path(id), order);
-        awaitStatus(id, "authorized");
+        Promotion.expect(client.await("PUT", path(id) + "?wait=5&until=authorized", order), "status", "authorized");
     }
 
     /** Later sales must have filled their segments. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,7 +21,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * A node starts no gateway call for an id that it has given away, or for a shard that another leader has taken over. One that was
- * deposed early may call for one lease at most, and meanwhile its successor calls only for what it has started itself.
+ * deposed early may call for one lease from its successor's election, and meanwhile its successor calls only for what it has started itself.
  */
 public final class Fence implements Scenario {
     /** The kind and the owner in the reference of a write or a search. */
@@ -30,9 +31,8 @@ public final class Fence implements Scenario {
 
     private final World world;
     private final TrueOwners owners;
-    private final Map<Integer, Integer> latestTermLed = new HashMap<>();
     private final Map<Integer, Integer> latestTermTakenOver = new HashMap<>();
-    private final Map<Canaries.Term, Long> seenDeposedMs = new HashMap<>();
+    private final Elections elections;
     private final Map<String, Canaries.Term> firstCaller = new HashMap<>();
     private final Canaries canaries = new Canaries(this::termsOf);
     private boolean hasSeenEarlyLevel;
@@ -40,6 +40,7 @@ public final class Fence implements Scenario {
     public Fence(World world) {
         this.world = world;
         owners = new TrueOwners(world);
+        elections = new Elections(world);
         world.gateway().onCall(this::onCall);
         world.gateway().onExchange(canaries);
     }
@@ -55,8 +56,12 @@ public final class Fence implements Scenario {
         String wrong = "";
         if (!leads(caller, shard)) {
             wrong = " after it was deposed";
-        } else if (!isOwnCheckout(termOf(caller, shard), reference, request) && hasRivalWithLease(caller, shard)) {
-            wrong = " within an earlier leader's lease";
+        } else if (!isOwnCheckout(termOf(caller, shard), reference, request)) {
+            wrong = hasRivalWithLease(caller, shard) ? " within an earlier leader's lease" : "";
+            if (!request.method().equals("GET")) {
+                // Whatever the nodes say of their leases, no earlier leader may call after an inherited write.
+                latestTermTakenOver.merge(shard, termOf(caller, shard).number(), Math::max);
+            }
         }
         if (!wrong.isEmpty() && !canaries.allows(caller, request)) {
             world.time().fail(caller + " called the gateway for shard " + shard + wrong, null);
@@ -77,7 +82,7 @@ public final class Fence implements Scenario {
                 && first != null
                 && first.shard() == term.shard()
                 && first.number() > term.number()
-                && latestTermLed.getOrDefault(term.shard(), 0) > term.number()) {
+                && elections.deposedAtMs(term).isPresent()) {
             world.time().fail("two leaders of shard " + term.shard() + " called the gateway for one checkout", null);
         }
         return term.equals(first);
@@ -99,7 +104,7 @@ public final class Fence implements Scenario {
         for (Machine machine : world.machines()) {
             Inspection replica = machine.inspect(shard);
             if (replica != null && replica.leading()) {
-                latestTermLed.merge(shard, replica.term(), Math::max);
+                elections.noteLeader(shard, replica.term());
                 latestTermTakenOver.merge(shard, replica.leased() ? replica.term() : 0, Math::max);
             }
         }
@@ -107,11 +112,9 @@ public final class Fence implements Scenario {
         if (own == null || !own.leading() || own.term() < latestTermTakenOver.getOrDefault(shard, 0)) {
             return false;
         }
-        long nowMs = world.time().nowMs();
-        return own.term() >= latestTermLed.getOrDefault(shard, 0)
-                || (electsEarly()
-                        && nowMs - seenDeposedMs.computeIfAbsent(termOf(caller, shard), _ -> nowMs)
-                                < LONGEST_OVERLAP_MS);
+        OptionalLong deposedMs = elections.deposedAtMs(termOf(caller, shard));
+        return deposedMs.isEmpty()
+                || (electsEarly() && world.time().nowMs() - deposedMs.getAsLong() < LONGEST_OVERLAP_MS);
     }
 
     private boolean electsEarly() {

@@ -9,7 +9,7 @@ import pay.tessaly.simulation.world.World;
 
 /** An adapter that serves only the header for a while. It first serves rows, since a feed that has never had any can't be told from one that has none. */
 public final class EmptiedFeed {
-    private static final int PAGES_BEFORE = 5;
+    private static final int PAGES_BEFORE = 10;
     private static final long EMPTY_MS = 20_000;
 
     private final World world;

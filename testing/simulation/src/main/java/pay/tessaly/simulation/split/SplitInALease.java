@@ -1,6 +1,9 @@
 package pay.tessaly.simulation.split;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.simulation.check.TrueOwners;
 import pay.tessaly.simulation.fault.FalseDeath;
@@ -15,8 +18,11 @@ import pay.tessaly.simulation.world.World;
  */
 public final class SplitInALease implements Scenario {
     private static final long PATIENCE_MS = 20_000;
+    private static final long LOOK_EVERY_US = 10;
 
     private final World world;
+    private @Nullable Machine deposed;
+    private Runnable cure = () -> {};
 
     public SplitInALease(World world) {
         this.world = world;
@@ -26,26 +32,31 @@ public final class SplitInALease implements Scenario {
     public void inspect() {
         Splitter splitter = Splitter.onDemand(world);
         splitter.askFor(2);
-        // Any later, the old leader might have given the ids up itself.
-        await(() -> world.placement().orElseThrow().splits().isAt(SplitAmbush.CHILD, Split.Stage.FILLING));
-        Machine deposed = world.machines().stream()
-                .filter(each -> each.leads(SplitAmbush.PARENT))
-                .findFirst()
-                .orElseGet(world::anyMachine);
-        // A child that has caught up has asked for the ids. If the old leader has agreed, it calls for them no more.
-        boolean isInTime = !TrueOwners.anyReplica(world, SplitAmbush.CHILD, ownership -> ownership.hasCaughtUp());
-        world.time().count(isInTime ? "strikes before the child asked" : "strikes that came too late", 1);
-        Runnable cure = FalseDeath.of(deposed, world);
+        strikeOnceFilling();
 
         await(() -> TrueOwners.anyReplica(
                 world, SplitAmbush.PARENT, ownership -> ownership.lastHeir() == SplitAmbush.CHILD));
-        boolean isReplaced =
-                world.machines().stream().anyMatch(each -> each != deposed && each.leads(SplitAmbush.PARENT));
         Violation.unless(
-                !(isInTime && isReplaced && FalseDeath.holdsLease(deposed, SplitAmbush.PARENT)),
+                !FalseDeath.holdsLease(requireNonNull(deposed), SplitAmbush.PARENT),
                 "ids were given away within an earlier leader's lease");
         cure.run();
         splitter.await();
+    }
+
+    /** Once the child has caught up it asks for the ids, and the old leader might give them up itself. */
+    private void strikeOnceFilling() {
+        if (!world.placement().orElseThrow().splits().isAt(SplitAmbush.CHILD, Split.Stage.FILLING)) {
+            world.time().afterUs(LOOK_EVERY_US, this::strikeOnceFilling);
+            return;
+        }
+        Violation.unless(
+                !TrueOwners.anyReplica(world, SplitAmbush.CHILD, ownership -> ownership.hasCaughtUp()),
+                "the strike came after the child had asked for its ids");
+        deposed = world.machines().stream()
+                .filter(each -> each.leads(SplitAmbush.PARENT))
+                .findFirst()
+                .orElseGet(world::anyMachine);
+        cure = FalseDeath.of(deposed, world);
     }
 
     private void await(BooleanSupplier condition) {

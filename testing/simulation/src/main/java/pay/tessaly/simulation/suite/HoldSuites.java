@@ -24,6 +24,8 @@ final class HoldSuites {
                 new Suites.Listed(
                         new Suite("old-holds", HoldSuites::shape, HoldSuites::scenarios, FeatureLevel.V0_2), 2),
                 new Suites.Listed(
+                        new Suite("old-holds-0.4", HoldSuites::shape, HoldSuites::scenarios, FeatureLevel.V0_4), 2),
+                new Suites.Listed(
                         new Suite("legs", Shape::small, world -> underFaults(world, Marketplace.open(world))), 16),
                 new Suites.Listed(
                         new Suite(

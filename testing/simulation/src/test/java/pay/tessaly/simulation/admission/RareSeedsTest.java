@@ -14,24 +14,27 @@ class RareSeedsTest {
     /** A seed may play another run once the code changes. If it then passes, this many of the next are tried. */
     private static final int SPARE_SEEDS = 600;
 
+    /** All of these are played, at some seconds of CPU each. After a change to the gateway's budget, give {@code -Dspare.seeds=600}. */
+    private static final int SPARE_SEEDS_ONCE_FIXED = Integer.getInteger("spare.seeds", 30);
+
     @Test
     void pollsOfPendingPayoutsKeepNoCheckoutOut() {
-        expectToPass("pending-payouts", 2071);
+        expectFixed("pending-payouts", 2071, "of the checkouts were accepted");
     }
 
     @Test
     void aBurstOfCapturesKeepsNoCheckoutOut() {
-        expectToPass("capture-burst", 2056);
+        expectFixed("capture-burst", 2056, "of the checkouts were accepted");
     }
 
     @Test
     void anOverloadThatHasEndedDoesNotMakeStraysPassForOne() {
-        expectToPass("stray-refusals", 2143);
+        expectFixed("stray-refusals", 2143, "of the checkouts were accepted");
     }
 
     @Test
     void aRunDoesNotFloodASmallGateway() {
-        expectToPass("payout-run", 2024);
+        expectFixed("payout-run", 2024, "the gateway refused");
     }
 
     @Test
@@ -40,20 +43,24 @@ class RareSeedsTest {
         expectToPass("slow-gateway", 2015, "not completed");
     }
 
-    private static void expectToPass(String name, long seed) {
-        assertThat(failure(Suites.named(name), seed, "")).isEmpty();
+    private static void expectFixed(String name, long seed, String symptom) {
+        Suite suite = Suites.named(name);
+        assertThat(failure(suite, seed, "").or(() -> failureAfter(suite, seed, SPARE_SEEDS_ONCE_FIXED, symptom)))
+                .isEmpty();
     }
 
     private static void expectToPass(String name, long seed, String symptom) {
         Suite suite = Suites.named(name);
-        Optional<String> failure = failure(suite, seed, symptom)
-                .or(() -> LongStream.rangeClosed(seed + 1, seed + SPARE_SEEDS)
-                        .parallel()
-                        .mapToObj(spare -> failure(suite, spare, symptom))
-                        .filter(Optional::isPresent)
-                        .findAny()
-                        .flatMap(found -> found));
-        assertThat(failure).isEmpty();
+        assertThat(failure(suite, seed, symptom).or(() -> failureAfter(suite, seed, SPARE_SEEDS, symptom)))
+                .isEmpty();
+    }
+
+    private static Optional<String> failureAfter(Suite suite, long seed, int spares, String symptom) {
+        return LongStream.rangeClosed(seed + 1, seed + spares)
+                .parallel()
+                .mapToObj(spare -> failure(suite, spare, symptom))
+                .flatMap(Optional::stream)
+                .findAny();
     }
 
     private static Optional<String> failure(Suite suite, long seed, String symptom) {

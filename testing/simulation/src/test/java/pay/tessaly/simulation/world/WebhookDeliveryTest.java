@@ -67,14 +67,14 @@ class WebhookDeliveryTest {
 
     @Test
     void anEventSaysWhenItHappened() {
-        time.passMs(LEADERS_SETTLE_MS);
         sell("c");
         put("/v1/checkouts/c/refunds/r?wait=9", "{\"seller\": \"s\", \"amount\": 5}");
         put("/v1/sellers/s/payouts/p?wait=9", "{\"currency\": \"USD\", \"amount\": 5}");
         put("/v1/sellers/s/payouts/too-much?wait=9", "{\"currency\": \"USD\", \"amount\": 9999}");
         time.passMs(3000);
 
-        assertThat(taken)
+        // A new leader may send one again, but must not change it.
+        assertThat(taken.stream().distinct())
                 .hasSize(4)
                 .allSatisfy(event -> assertThat(event.get("timestamp")).isEqualTo(event.at("/data/finished_at")));
     }
