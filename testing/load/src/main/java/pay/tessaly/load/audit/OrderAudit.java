@@ -135,7 +135,7 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
         if (leg.funded() == 0 || leg.funded() == leg.amount() || terms == null) {
             return leg.funded() == 0 ? leg.captured() : 0;
         }
-        long card = cardShare(leg.amount() - leg.funded(), leg.amount(), leg.captured());
+        long card = Math.max(1, cardShare(leg.amount() - leg.funded(), leg.amount(), leg.captured()));
         require(terms.card() == card, Promise.MEANING, "shows " + shown + " for " + leg);
         return card;
     }
