@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { agree, api, closed, page, press, see, sell, visit } from "./browser.js";
+import { agree, api, closed, holdUp, page, press, see, sell, visit } from "./browser.js";
 
 /** A currency, what is typed, and its minor units or the refusal. @type {[string, string, number | RegExp][]} */
 const TYPED = [
@@ -150,6 +150,27 @@ export function sumTests() {
     }
     await press("Download CSV");
     await see("summary-2020-01-01-to-2099-12-31.csv is downloaded");
+  });
+
+  test("a capture can be repeated, and one that overtakes a full refund stops it", async () => {
+    await sell("raced", { capture: "manual", legs: ["early", "late"].map((seller) => ({ seller, amount: 1000 })) }, 0);
+    await visit("checkouts/raced");
+    await page.getByRole("button", { name: "Capture leg" }).first().click();
+    await page.getByLabel("Amount in USD").fill("4");
+    await page.route(/capture\?wait/, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await agree();
+    await see("didn't answer");
+    await agree();
+    await closed();
+    await press("Give back all");
+    const heldUp = holdUp(/full-refunds\/console-.*wait/);
+    await press("Give back $4.00");
+    const write = await heldUp;
+    await api("POST", "/v1/checkouts/raced/legs/late/capture?wait=60");
+    await write.continue();
+    await see("Nothing was refunded, since more remains");
+    await press("Close");
+    assert.deepEqual((await api("GET", "/v1/checkouts/raced/refunds")).refunds, []);
   });
 
   test("a full refund gives back no more than it showed", async () => {

@@ -7,8 +7,8 @@
 **Cause.** The console worked out what was left by a rule of its own, which took a chargeback from the gift card's part too.
 
 **Fix.** The timeline gives what each leg has left, from the record that a refund goes by. The console shows that, and
-reads it again before it sends.
+sends it as the full refund's `max_amount`. A second read alone would miss a leg that is captured in between.
 
 **Cost.** One look-up for each leg of a timeline.
 
-**Test.** `console/test/remainders.js`.
+**Test.** `console/test/remainders.js` and `sums.js`.

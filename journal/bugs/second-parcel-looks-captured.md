@@ -19,8 +19,8 @@ books the capture under it, and the resent call matches. Letting an unnamed capt
 | Mark the second answer as a repeat | Not built. A program that doesn't read the mark still ships unpaid |
 | Refuse the second, if the leg has room for both | Chosen. "The leg has its one capture" is true in both histories |
 
-The leg keeps a number that stands for the request. It comes from `Tpay-Request-Id`, so the retries of the Java client and
-the commands still get 200. So does any repeat of a capture from before 0.6, or of one that a restore found at the gateway.
+The leg keeps a number that stands for the request. It comes from `Tpay-Request-Id`, so the retries of the Java client,
+the commands and the console still get 200. So does any repeat of a capture from before 0.6, or of one that a restore found at the gateway.
 The price is that any other true repeat of such a capture gets 409, whose text says that the first is saved.
 
 **Test.** `TextRulesTest.twoEqualParcelsWithoutNamesAreNotBothConfirmed`, `LateCopiesTest.aCaptureWithoutAnIdIsARepeatOnlyIfItCanBeNoSecondParcel`, `PerLegTest.aSecondCallChangesNothing`, `RestoredHoldsTest`, and the `legs` suite. Planted: `second-parcel-is-a-repeat`.

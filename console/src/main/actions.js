@@ -1,7 +1,7 @@
 // Everything that moves money.
 
 /** @import { Field } from "./dialog.js" */
-/** @import { Amount, Checkout, Leg, Refund, Run, Tally, Transfer, TrialBalance } from "./types.js" */
+/** @import { Amount, Checkout, Leg, Refund, Run, Tally, Timeline, Transfer, TrialBalance } from "./types.js" */
 import { atMost, minorUnits, spelledOut } from "./amounts.js";
 import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
@@ -98,7 +98,7 @@ export function refund({ id, legs, currency }, refunds) {
 
 const reasonField = () => input("Reason (optional)", "reason", "", false);
 
-/** @type {(checkout: Checkout, refunds: Refund[]) => void} */
+/** @type {(checkout: Timeline, refunds: Refund[]) => void} */
 export function refundAll(checkout, refunds) {
   const { id, currency } = checkout;
   const shown = refundableOf(checkout);
@@ -133,7 +133,7 @@ export function refundAll(checkout, refunds) {
       if (now > shown) {
         throw new Error(`nothing was sent, since ${money(now, currency)} remains by now; close this and look again`);
       }
-      const sent = await once.send({ refund_reason: field("reason") }, WAIT);
+      const sent = await once.send({ refund_reason: field("reason"), max_amount: checkout.refundable && shown }, WAIT);
       return outcome(
         `Refund of ${money(sent.amount, currency)} for ${id}`,
         once,

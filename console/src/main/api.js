@@ -21,6 +21,10 @@ export class Problem extends Error {
 /** @type {Session} */
 export let session;
 let era = "";
+let requestId = "";
+
+/** Equal requests from now on are attempts at one change, so a late copy undoes nothing. @param {string} id */
+export const beginAttempts = (id) => (requestId = id);
 
 export const hasKey = () => sessionStorage.getItem(KEY_ITEM) !== null;
 
@@ -70,6 +74,7 @@ export async function request(method, path, body, isNew = async () => true) {
       authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}`,
       "content-type": "application/json",
       "tpay-era": era,
+      ...(requestId && { "tpay-request-id": requestId }),
     },
     body: body && JSON.stringify(body),
     cache: "no-store",

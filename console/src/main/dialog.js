@@ -1,8 +1,10 @@
 // Questions to the user. Money moves only by a press of the button that names its sum.
 
 /** @import { Child } from "./dom.js" */
+import { beginAttempts } from "./api.js";
 import { fieldsAround, form, h } from "./dom.js";
 import { sentence } from "./format.js";
+import { newId } from "./once.js";
 import { button } from "./parts.js";
 import { CHANGED, tellFailure, tellSuccess } from "./toasts.js";
 
@@ -47,6 +49,7 @@ export const choice = (label, name, labels, chosen) =>
  */
 export function ask(question, action) {
   const { title, lead, fields } = question;
+  const requestId = newId("dialog");
   const dialog = /** @type {HTMLDialogElement} */ (
     h("dialog", { "aria-label": title, onclose: () => dialog.remove() })
   );
@@ -54,6 +57,7 @@ export function ask(question, action) {
   /** @param {Element} pressed */
   const run = async (pressed) => {
     pressed.toggleAttribute("disabled", true);
+    beginAttempts(requestId);
     error.textContent = "";
     try {
       const done = await action(fieldsAround(error), () => dialog.open);

@@ -9,7 +9,6 @@ import { call, url } from "./api.js";
 import { ask, input } from "./dialog.js";
 import { h } from "./dom.js";
 import { money } from "./format.js";
-import { newId } from "./once.js";
 import { button } from "./parts.js";
 import { division, nameOf } from "./shares.js";
 import { followed } from "./toasts.js";
@@ -36,13 +35,12 @@ function outcome(subject, answer, seller, wanted) {
   });
 }
 
-/** @type {(checkout: Timeline, leg: Leg) => void} */
-function capture({ id, currency, refundable }, leg) {
+/** @type {(checkout: Checkout, leg: Leg) => void} */
+function capture({ id, currency }, leg) {
   const [seller, amount] = [nameOf(leg), leg.amount];
   const title = `Capture the leg of ${seller}`;
   /** @param {Field} field */
   const amountIn = (field) => atMost(minorUnits(field("amount"), currency), amount, currency);
-  const captureId = newId("console");
   ask(
     {
       title,
@@ -58,13 +56,7 @@ function capture({ id, currency, refundable }, leg) {
     },
     async (field) => {
       const path = url`/v1/checkouts/${id}/legs/${seller}/capture?wait=5`;
-      // From 0.6 on, which `refundable` shows, a repeat needs an id. Release 0.4 takes none.
-      return outcome(
-        `${title} in ${id}`,
-        await call("POST", path, { amount: amountIn(field), id: refundable && captureId }),
-        seller,
-        "captured",
-      );
+      return outcome(`${title} in ${id}`, await call("POST", path, { amount: amountIn(field) }), seller, "captured");
     },
   );
 }

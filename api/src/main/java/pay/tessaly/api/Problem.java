@@ -113,6 +113,11 @@ public final class Problem extends RuntimeException {
                                 + " A second parcel can't be charged. Give each capture an id");
             case LEG_ALREADY_CANCELED ->
                 new Problem(409, "leg_already_canceled", "the leg was canceled, or its hold has expired");
+            case MORE_REMAINS ->
+                new Problem(
+                        409,
+                        "more_remains",
+                        "nothing was refunded, since more remains than the request allows; look again");
             case EXCEEDS_LEG ->
                 invalid("amount, fee and tax", "must each be at most the leg's, and the amount at least fee plus tax");
             case EXCEEDS_FEE -> new Problem(422, "exceeds_fee", "fee is more than is left of the leg's fee");

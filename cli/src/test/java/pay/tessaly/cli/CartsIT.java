@@ -112,6 +112,15 @@ class CartsIT {
     }
 
     @Test
+    void anActorMayBeginAsAnEncodedOneDoes() throws Exception {
+        admin.actingFor("UTF-8''x").send("PUT", "/v1/sellers/literal/payout-holds/h", json("{'reason':'papers'}"));
+
+        SmallCluster.await(
+                "the hold is listed under that name",
+                () -> typesBy("UTF-8%27%27x").contains("hold.placed"));
+    }
+
+    @Test
     void financesActsAndChangesOfSettingsAreListed() throws Exception {
         Connection eve = admin.actingFor("Ève M+");
         for (String call : List.of(

@@ -108,6 +108,8 @@ class HostNamesIT {
     void aRefusalNamesItsCause() throws Exception {
         assertThat(tpay(2, "payout create s p --currency USD --amount 12.50")).contains("minor units");
         assertThat(tpay(2, "reconcile --from 2027-01-01T00:00")).contains("needs Z or an offset");
+        assertThat(tpay(2, "events --parts 2")).contains("go together");
+        assertThat(tpay(2, "reconcile --gateway nope")).contains("describe a FILE");
         assertThat(tpay(2, "certs --dir certs n=pay_node")).contains("underscore");
         assertThat(tpay(2, "certs --dir certs n=pay.test:443")).contains("no port");
         assertThat(tpay(1, node(0, "pay_node") + " --tls certs/n")).contains("--listen", "underscore");

@@ -90,7 +90,7 @@ public final class Connection implements AutoCloseable {
             throw new IllegalArgumentException("the actor must have no control character");
         }
         // The JDK's client would turn whatever isn't ASCII into question marks.
-        String header = person.matches("[ -~]*")
+        String header = person.matches("(?!UTF-8'')[ -~]*")
                 ? person
                 : "UTF-8''" + URLEncoder.encode(person, StandardCharsets.UTF_8).replace("+", "%20");
         return new Connection(this, header, chosenEra);

@@ -60,9 +60,17 @@ public final class FullRefundCall {
         if (id.length() > FullRefund.MAX_ID_CHARS) {
             throw Problem.invalid("id", "must be at most " + FullRefund.MAX_ID_CHARS + " characters");
         }
-        Fields body = Fields.parseIfAny(exchange, Set.of("seller", FundingJson.PLATFORM, "refund_reason", "metadata"));
+        Fields body = Fields.parseIfAny(
+                exchange, Set.of("seller", FundingJson.PLATFORM, "refund_reason", "metadata", "max_amount"));
         String seller = body.has("seller") || body.has(FundingJson.PLATFORM) ? FundingJson.party(body) : "";
         RefundNote note = Notes.ofRefund(exchange, body);
+        var asked = new CheckoutCommand.RefundAll(
+                checkout,
+                id,
+                seller,
+                note,
+                body.whole("max_amount", 1, Long.MAX_VALUE, CheckoutCommand.RefundAll.ANY_AMOUNT));
+        exchange.requireLevel(asked.since());
         CardCheck cards = new CardCheck(exchange);
         new RulesForNew(exchange, shard(), new Query.Find(FullRefund.key(checkout, id), Query.Until.NOW, 0))
                 .checkPayment(
@@ -77,11 +85,7 @@ public final class FullRefundCall {
                                 seller,
                                 found -> CheckoutLimit.mostOf(found, seller),
                                 () -> resent.ifNeeded(exchange, rulesIfUntraced)
-                                        .write(
-                                                exchange,
-                                                shard(),
-                                                new CheckoutCommand.RefundAll(checkout, id, seller, note),
-                                                this::onSaved)));
+                                        .write(exchange, shard(), asked, this::onSaved)));
     }
 
     private void read() {

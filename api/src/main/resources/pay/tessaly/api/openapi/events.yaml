@@ -7,7 +7,7 @@ calls:
     parameters:
       - {name: types, in: query, description: 'Only events of these types, with commas between them.', schema: {type: string}}
       - {name: parts, in: query, description: How many readers share the feed., schema: {type: integer, minimum: 1, maximum: 1000}}
-      - {name: part, in: query, description: 'Which of them this is, from 0.', schema: {type: integer, minimum: 0}}
+      - {name: part, in: query, description: 'Which of them this is, from 0.', schema: {type: integer, minimum: 0, default: 0}}
     answers: {200: EventPage}
   PUT /v1/webhooks/{id}:
     operationId: putWebhook

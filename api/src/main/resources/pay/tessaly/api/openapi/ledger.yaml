@@ -43,7 +43,7 @@ calls:
       - {name: amounts, in: query, description: "With `major`, CSV has 12.50 for 1250 cents.", schema: {type: string, enum: [minor, major]}}
       - {name: limit, in: query, description: 'At most 1,000 for CSV.', schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
       - {name: parts, in: query, description: How many readers share the journal., schema: {type: integer, minimum: 1}}
-      - {name: part, in: query, description: 'Which of them this is, from 0.', schema: {type: integer, minimum: 0}}
+      - {name: part, in: query, description: 'Which of them this is, from 0.', schema: {type: integer, minimum: 0, default: 0}}
     answers: {200: [JournalPage, text/csv]}
   POST /v1/checkouts/{id}/legs/{seller}/release:
     operationId: releaseFunds

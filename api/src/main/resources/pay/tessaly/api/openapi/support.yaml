@@ -74,6 +74,7 @@ schemas:
       platform: {$ref: PlatformLeg}
       refund_reason: {$ref: RefundReason}
       metadata: {$ref: Metadata}
+      max_amount: {type: integer, format: int64, minimum: 1, description: "If more remains, a new request gets 409 `more_remains`."}
   FullRefund:
     type: object
     required: [id, status, checkout, amount, created_at, refunds]

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Times;
 import pay.tessaly.api.reconcile.Assessment;
+import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
 import pay.tessaly.cli.settlement.Amounts;
@@ -118,6 +119,9 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                     spec.commandLine(), "--before must be later than --from; for one day, give the day after it");
         }
         if (files.isEmpty()) {
+            if (gateway != null || !from.equals(Instant.MIN) || !before.equals(Instant.MAX)) {
+                throw CommandFailure.misuse("--gateway, --from and --before describe a FILE, and none is given");
+            }
             return reconcile(null);
         }
         try (Spool spool = new Spool(

@@ -5,6 +5,7 @@ import static pay.tessaly.cli.remote.Output.OUT;
 import java.util.Stack;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Output;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
@@ -55,6 +56,9 @@ public final class EventsCommand extends RemoteCommand implements Callable<Integ
 
     @Override
     public Integer call() throws InterruptedException {
+        if ((parts == null) != (part == null)) {
+            throw CommandFailure.misuse("--parts and --part go together");
+        }
         // Events carry no cursor, so it is printed however the command ends: also by a failure or a signal.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> System.err.println("next: " + after)));
         while (true) {

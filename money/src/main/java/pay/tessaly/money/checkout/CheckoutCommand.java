@@ -384,15 +384,33 @@ public sealed interface CheckoutCommand extends Command {
     }
 
     /** @param seller empty for all legs */
-    record RefundAll(String checkout, String id, String seller, RefundNote note) implements CheckoutCommand {
-        @Override
-        public FeatureLevel since() {
-            return FeatureLevel.V0_3;
+    record RefundAll(String checkout, String id, String seller, RefundNote note, long maxAmount)
+            implements CheckoutCommand {
+        public static final long ANY_AMOUNT = 0;
+
+        private static final int MAX_AMOUNT = 1;
+
+        public RefundAll(String checkout, String id, String seller, RefundNote note) {
+            this(checkout, id, seller, note, ANY_AMOUNT);
         }
 
         @Override
+        public FeatureLevel since() {
+            return maxAmount == ANY_AMOUNT ? FeatureLevel.V0_3 : FeatureLevel.V0_6;
+        }
+
+        /** No id is as long as the block's mark. */
+        @Override
         public void write(Encoder out) {
-            note.write(out.number(REFUND_ALL).text(checkout).text(id).text(seller));
+            TaggedFields.writeIfAny(out.number(REFUND_ALL))
+                    .number(MAX_AMOUNT, maxAmount)
+                    .end();
+            note.write(out.text(checkout).text(id).text(seller));
+        }
+
+        static RefundAll read(Decoder in) {
+            long maxAmount = TaggedFields.readIfAny(in, MAX_AMOUNT).number(MAX_AMOUNT);
+            return new RefundAll(in.text(), in.text(), in.text(), RefundNote.read(in), maxAmount);
         }
     }
 
@@ -474,7 +492,7 @@ public sealed interface CheckoutCommand extends Command {
             case END_HOLD_WATCH -> new EndHoldWatch(in.text());
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
-            case REFUND_ALL -> new RefundAll(in.text(), in.text(), in.text(), RefundNote.read(in));
+            case REFUND_ALL -> RefundAll.read(in);
             case ALLOCATE -> new Allocate(ChargebackAllocation.read(in));
             case POSTED -> new Posted(in.count(), in.number());
             case WAKE_DUE, WAKE_URGENT -> new WakeDue(tag == WAKE_URGENT, in.count());

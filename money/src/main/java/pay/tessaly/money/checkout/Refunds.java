@@ -149,6 +149,14 @@ record Refunds(
         if (parts.stream().noneMatch(part -> checkout.isSold(part.leg, context.level()))) {
             return Verdict.NOT_COMPLETED;
         }
+        if (asked.maxAmount() != CheckoutCommand.RefundAll.ANY_AMOUNT
+                && parts.stream()
+                                .filter(part -> part.made == null)
+                                .mapToLong(part -> Math.max(0, left(part, checkout, context.level())))
+                                .sum()
+                        > asked.maxAmount()) {
+            return Verdict.MORE_REMAINS;
+        }
         LostFullRefund.Finding found = judge(parts, checkout, mayCall, context);
         return found.verdict() == Verdict.OK ? save(asked, found.parts(), checkout, context) : found.verdict();
     }

@@ -45,7 +45,9 @@ public enum Verdict implements Reply {
     /** A leg has a capture with the same terms, from another request, and neither has an id. */
     REPEAT_OR_SECOND_PARCEL,
     /** After a restore: an allocation may have come before or after a win of its dispute. */
-    ORDER_UNKNOWN;
+    ORDER_UNKNOWN,
+    /** A full refund would give back more than its client allows. */
+    MORE_REMAINS;
 
     public static final List<Verdict> ALL = List.of(values());
 
