@@ -8,6 +8,9 @@
 
 **Fix.** A node that timed out gets no calls until it has answered a probe, which is sent after each rest and which no caller waits for. It is still tried when all others have failed too.
 Letting one real call be the probe would have held one shopper for a timeout in every rest. A node that refuses a call or a connection costs no time, and needs no probe.
-In one repeat, the threads made 108 to 127 orders in every second from the tenth on. The first timeout still holds them all, for about 5 s.
+In one repeat, the threads made 108 to 127 orders in every second from the tenth on.
+
+The first timeout still held them all, for about 5 s. So a node that has had two calls and 50 ms since its last answer is passed over while another hasn't. Choosing the node with the fewest open calls would have ended the routing to owners.
+The cost is a forwarded call now and then, when an owner has only long waits open.
 
 **Test.** The client's `NodesTest`.

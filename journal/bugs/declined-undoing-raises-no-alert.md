@@ -10,4 +10,6 @@
 
 **Cost.** One more metric and alert. The money still waits for the gateway.
 
-**Test.** `FailingUndoingTest`, and `deploy/alerts-test.yml`.
+**Why it can't end sooner.** Only the gateway can give the money back. While it declines, `compensated` would be false, and so would `completed`, since a leg is missing. Nothing shows this before the checkout is accepted.
+
+**Test.** `FailingUndoingTest`, and `deploy/alerts-test.yml`. `itsCheckoutEndsInTime` is expected to fail.

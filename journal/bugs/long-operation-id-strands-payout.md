@@ -10,4 +10,7 @@
 
 **Cost.** None for short ids, since they are stored at their own length.
 
-**Test.** `LongIdsTest`, and the suites `long-ids-*`, which run payments, reconciliation and restores with ids of 255 characters.
+**Why a longer one stays open.** Every stored text needs some limit, and any limit has a longer id. The id comes only once the money has moved, so nothing can be refused. `failed` would be false. `paid` with a shortened id would name an operation that
+can't be read again, refunded or matched with its late failure.
+
+**Test.** `LongIdsTest`, whose `aPayoutWithALongerOneEndsInTime` is expected to fail, and the suites `long-ids-*`, which run payments, reconciliation and restores with ids of 255 characters.

@@ -239,6 +239,8 @@ public final class Connection implements AutoCloseable {
                                 : e.getMessage() == null ? "" : " (" + e.getMessage() + ")");
                 mayBeSaved |= isWrite && !neverSent;
                 unreachableInARow = neverSent ? unreachableInARow + 1 : 0;
+            } finally {
+                nodes.ended(node);
             }
             nodes.failed(node, cause instanceof HttpTimeoutException);
             Duration pause = retries.pause(failures, retryAfter);

@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,11 +21,18 @@ final class Nodes {
     /** So only a busy client asks a node what it owns, and that adds little. */
     private static final int CALLS_BETWEEN_QUESTIONS = 200;
 
+    /** A node that has had this many calls since its last answer gets no more while another has had fewer, once that is long ago. */
+    private static final int MAX_UNANSWERED = 2;
+
+    private static final Duration LONG_AGO = Duration.ofMillis(50);
+
     private final Owners owners = new Owners();
     private final int[] callsSinceQuestion;
     private final List<String> bases;
     private final long[] restsUntilNanos;
     private final boolean[] isSilent;
+    private final int[] unanswered;
+    private final long[] unansweredSinceNanos;
     private final LongSupplier clockNanos;
     private int last;
 
@@ -35,6 +44,8 @@ final class Nodes {
         callsSinceQuestion = new int[bases.size()];
         restsUntilNanos = new long[bases.size()];
         isSilent = new boolean[bases.size()];
+        unanswered = new int[bases.size()];
+        unansweredSinceNanos = new long[bases.size()];
         this.clockNanos = clockNanos;
         Arrays.fill(restsUntilNanos, clockNanos.getAsLong());
         last = ThreadLocalRandom.current().nextInt(bases.size());
@@ -57,28 +68,45 @@ final class Nodes {
         return true;
     }
 
+    /** A call to the node has ended, however. */
+    synchronized void ended(String base) {
+        Arrays.setAll(unanswered, node -> bases.get(node).equals(base) ? 0 : unanswered[node]);
+    }
+
     void learn(String base, JsonNode owned) {
         owners.learn(bases.indexOf(base), owned);
     }
 
     synchronized String next(String target) {
         long nowNanos = clockNanos.getAsLong();
+        int node = choose(target, nowNanos);
+        if (unanswered[node]++ == 0) {
+            unansweredSinceNanos[node] = nowNanos;
+        }
+        return bases.get(node);
+    }
+
+    private int choose(String target, long nowNanos) {
+        IntPredicate isUsable = node -> isUsable(node, nowNanos);
+        IntPredicate isLively = isUsable.and(node ->
+                unanswered[node] < MAX_UNANSWERED || nowNanos - unansweredSinceNanos[node] < LONG_AGO.toNanos());
+        IntPredicate fits = IntStream.range(0, bases.size()).anyMatch(isLively) ? isLively : isUsable;
         int owner = owners.of(target);
-        if (owner != Owners.UNKNOWN && isUsable(owner, nowNanos)) {
-            return bases.get(owner);
+        if (owner != Owners.UNKNOWN && fits.test(owner)) {
+            return owner;
         }
         int longestRested = 0;
         for (int step = 1; step <= bases.size(); step++) {
             int node = (last + step) % bases.size();
-            if (isUsable(node, nowNanos)) {
+            if (fits.test(node)) {
                 last = node;
-                return bases.get(node);
+                return node;
             }
             if (restsUntilNanos[node] - restsUntilNanos[longestRested] < 0) {
                 longestRested = node;
             }
         }
-        return bases.get(longestRested);
+        return longestRested;
     }
 
     private boolean isUsable(int node, long nowNanos) {

@@ -48,11 +48,31 @@ class NodesTest {
         assertThat(nextFew()).containsOnly(ILL);
     }
 
+    @Test
+    void oneThatHasJustFrozenHoldsFewCallers() {
+        int held = 0;
+        for (int call = 0; call < 400; call++) {
+            nowNanos += Duration.ofMillis(10).toNanos();
+            if (nodes.next("/v1/checkouts/c").equals(ILL)) {
+                held++;
+            } else {
+                nodes.ended(WELL);
+            }
+        }
+        assertThat(held).isEqualTo(3);
+
+        nodes.ended(ILL);
+        assertThat(nextFew()).containsOnly(WELL, ILL);
+    }
+
     private void passARest() {
         nowNanos += Duration.ofSeconds(10).toNanos();
     }
 
     private List<String> nextFew() {
-        return Stream.generate(() -> nodes.next("/v1/checkouts/c")).limit(4).toList();
+        List<String> called =
+                Stream.generate(() -> nodes.next("/v1/checkouts/c")).limit(4).toList();
+        called.forEach(nodes::ended);
+        return called;
     }
 }

@@ -2,8 +2,10 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import tools.jackson.databind.json.JsonMapper;
@@ -33,6 +35,17 @@ class FailingUndoingTest extends DoubtWorld {
         time.passMs(60_000);
         assertThat(status(CHECKOUT)).isEqualTo("compensated");
         assertThat(counted()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "declined-undoing-raises-no-alert", withExceptions = AssertionError.class)
+    void itsCheckoutEndsInTime() {
+        world.gateway()
+                .intercept(request -> request.target().equals("/v1/refunds") ? decline("refund", request) : null);
+        order(CHECKOUT, "tok_decline_second_capture");
+        time.passMs(60_000);
+
+        assertThat(status(CHECKOUT)).isEqualTo("compensated");
     }
 
     private Response decline(String type, Request request) {

@@ -3,6 +3,7 @@ package pay.tessaly.simulation.world;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 
 /** The gateway's ids grow long. */
@@ -25,6 +26,16 @@ class LongIdsTest extends DoubtWorld {
                                 + made(OperationType.PAYOUT).getFirst().id())
                         .findValuesAsString("id"))
                 .containsExactly("p");
+    }
+
+    @Test
+    @ExpectedToFail(value = "long-operation-id-strands-payout", withExceptions = AssertionError.class)
+    void aPayoutWithALongerOneEndsInTime() {
+        lengthenIds(256);
+        payOut();
+        time.passMs(60_000);
+
+        assertThat(status(PAYOUT)).isEqualTo("paid");
     }
 
     @Test
