@@ -31,6 +31,10 @@ final class GatewayBacklog {
     /** The same, fading so soon that requests which open no call can't use up the first calls. */
     private final List<DecayingRate> justReserved = rateOfEach(100);
 
+    /** A limit refuses quickly, so an older call that hasn't been refused has got past it. */
+    private final List<DecayingRate> justOpened = rateOfEach(200);
+
+    private final List<DecayingRate> refused = rateOfEach(3000);
     private final List<DecayingRate> settled = rateOfEach(1000);
     private final List<DecayingRate> sent = rateOfEach(1000);
     private final DecayingRate peakSettled = new DecayingRate(100_000);
@@ -45,7 +49,8 @@ final class GatewayBacklog {
     }
 
     void pass(long elapsedMs) {
-        List.of(reserved, justReserved, settled, sent).forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
+        List.of(reserved, justReserved, justOpened, refused, settled, sent)
+                .forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
         peakSettled.pass(hasOverdueCalls() ? 0 : elapsedMs);
     }
@@ -56,6 +61,8 @@ final class GatewayBacklog {
         for (Priority each : Priority.ALL) {
             reserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
             justReserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
+            justOpened.get(each.ordinal()).add((double) counts.get(Count.OPENED, each));
+            refused.get(each.ordinal()).add((double) counts.get(Count.REFUSED, each));
             settled.get(each.ordinal()).add((double) counts.get(Count.SETTLED, each));
             sent.get(each.ordinal()).add((double) counts.get(Count.SENT, each));
             settledPerS += settled.get(each.ordinal()).perS();
@@ -131,9 +138,13 @@ final class GatewayBacklog {
     double roomAtShownPace(Priority lane, double waitS, int nodes) {
         // Only transfers have limits of their own.
         double perS = lane.isTransfer() ? settled.get(lane.ordinal()).perS() : peakPerS();
+        double active = (double) totals.get(ACTIVE, lane);
+        double untaken = refused.get(lane.ordinal()).count() >= 1
+                ? active
+                : Math.min(active, Math.floor(justOpened.get(lane.ordinal()).count()));
         return Math.max(FIRST_CALLS / nodes, perS * (latencyS + waitS))
                 - Math.floor(justReserved.get(lane.ordinal()).count())
-                - (double) totals.get(ACTIVE, lane);
+                - untaken;
     }
 
     /** How many more would wait no longer than this, if the lane took no more than it does now. This is a slow start. */
