@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
@@ -22,6 +23,7 @@ import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.UsedKeys;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -172,8 +174,14 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
         }
         Fanout.forEach(
                 accounts,
-                (entry, next) ->
-                        Fanout.forEach(oldKeys, (key, done) -> requireRefused(exchange, entry, key, done), next),
+                (entry, next) -> Fanout.forEach(
+                        Stream.concat(
+                                        oldKeys.stream(),
+                                        UsedKeys.ofLostClusters(exchange.placement(), entry, links.seal()))
+                                .distinct()
+                                .toList(),
+                        (key, done) -> requireRefused(exchange, entry, key, done),
+                        next),
                 then);
     }
 

@@ -141,6 +141,7 @@ public final class GatewayWatch {
         }
         GatewayRoster roster = GatewayRoster.of(reactor.view().newest());
         roster.all().forEach(this::follow);
+        roster.all().forEach(new UsedKeys(reactor, links)::note);
         boolean offers = offers(reactor);
         identities.forEach(identity -> identity.attend(settings, offers));
         ticked = true;

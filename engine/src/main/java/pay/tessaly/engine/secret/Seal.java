@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Base64;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -31,6 +32,23 @@ public final class Seal {
     public String close(String secret) {
         byte[] nonce = new byte[NONCE_BYTES];
         RANDOM.nextBytes(nonce);
+        return close(secret, nonce);
+    }
+
+    /** Gives the same text on every node, and so shows which secrets are equal. */
+    public String closeAlike(String secret) {
+        return close(
+                secret,
+                Arrays.copyOf(
+                        Sha256.newDigest()
+                                .digest(new Encoder()
+                                        .bytes(key.getEncoded())
+                                        .text(secret)
+                                        .toBytes()),
+                        NONCE_BYTES));
+    }
+
+    private String close(String secret, byte[] nonce) {
         try {
             byte[] hidden = cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(secret.getBytes(UTF_8));
             return Base64.getEncoder()

@@ -51,6 +51,7 @@ public final class CardGateway implements Surroundings {
     private long interceptedDelayMs;
     private long dateErrorMs;
     private boolean showsClosing;
+    private String key = KEY;
     final long salt;
 
     CardGateway(World world) {
@@ -64,7 +65,8 @@ public final class CardGateway implements Surroundings {
         time = world.time();
         gateway = new SimulatedGateway(KEY, WEBHOOK_SECRET, salt, 1);
         Handler rules = gateway.handler(this);
-        handler = (request, respond) -> {
+        handler = (sent, respond) -> {
+            Request request = underFirstKey(sent);
             Response instead = interceptor.apply(request);
             if (instead == null) {
                 rules.handle(request, respond);
@@ -92,6 +94,27 @@ public final class CardGateway implements Surroundings {
     /** The body that adds it to the cluster. */
     public static String resourceOf(int place) {
         return "{\"url\":\"%s\",\"key\":\"%s\",\"webhook_secret\":\"%s\"}".formatted(urlOf(place), KEY, WEBHOOK_SECRET);
+    }
+
+    /** Nodes that start from now on are given a new key, and the first is revoked. */
+    public void replaceKey() {
+        key = "the-next-key";
+    }
+
+    String key() {
+        return key;
+    }
+
+    private Request underFirstKey(Request request) {
+        if (key.equals(KEY)) {
+            return request;
+        }
+        String shown = ("Bearer " + key).equals(request.headers().get("authorization")) ? "Bearer " + KEY : "";
+        List<String> fields = new ArrayList<>();
+        request.headers()
+                .forEach((name, value) -> fields.addAll(List.of(name, name.equals("authorization") ? shown : value)));
+        return new Request(
+                request.method(), request.target(), Headers.of(fields.toArray(String[]::new)), request.body());
     }
 
     static int placeAt(URI url) {

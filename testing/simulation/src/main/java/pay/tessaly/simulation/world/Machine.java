@@ -216,7 +216,7 @@ public final class Machine {
                         IntStream.range(0, world.foundingGateways())
                                 .mapToObj(CardGateway::urlOf)
                                 .toList(),
-                        CardGateway.KEY,
+                        world.gateway().key(),
                         world.shape().keyTtlMs(),
                         gatewayProfile,
                         false),

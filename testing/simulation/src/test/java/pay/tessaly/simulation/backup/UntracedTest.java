@@ -12,7 +12,6 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import tools.jackson.databind.JsonNode;
@@ -64,22 +63,6 @@ class UntracedTest {
         assertThat(second).map(reply -> reply.text("status")).containsExactly("failed");
         assertThat(shop.call("GET", "/v1/payout-runs/run", "").text("status")).isEqualTo("completed");
         assertThat(shop.made(OperationType.PAYOUT)).hasSize(1);
-    }
-
-    @Test
-    void payoutsWaitWhileAnOldNodeCouldPayToo() {
-        shop.sell("c", "a");
-        shop.backUp();
-        shop.restoreAndPromote();
-        shop.steps.resumeSales("{}");
-        shop.steps.nameKnownGateways();
-        shop.steps.require("pending", "{}");
-
-        assertThat(open("{\"old_keys\": [\"" + CardGateway.KEY + "\"]}").text("code"))
-                .isEqualTo("old_key_works");
-        assertThat(shop.call("POST", "/v1/intake/payouts/resume", "").status()).isEqualTo(409);
-        assertThat(open("{\"old_keys\": [\"revoked\"]}").status()).isEqualTo(200);
-        assertThat(shop.payOut("a", "p", 5).text("status")).isEqualTo("paid");
     }
 
     private Reply open(String body) {

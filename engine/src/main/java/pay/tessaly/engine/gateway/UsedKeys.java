@@ -1,0 +1,51 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.Map;
+import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.StandbySetting;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.secret.Seal;
+
+/**
+ * The keys with which nodes have called each gateway, sealed in the settings. A gateway refuses a mistyped key just as it does a revoked one,
+ * so a restored cluster tries these too. Since V0_6.
+ */
+public final class UsedKeys {
+    /** The gateway's place and the sealed key follow. The value is the id of the first cluster that used it. */
+    private static final String PREFIX = "used-key/";
+
+    private final Reactor reactor;
+    private final GatewayLinks links;
+
+    UsedKeys(Reactor reactor, GatewayLinks links) {
+        this.reactor = reactor;
+        this.links = links;
+    }
+
+    void note(GatewayEntry gateway) {
+        Placement placement = reactor.view().newest();
+        String key = placement.featureLevel().atLeast(FeatureLevel.V0_6) && !StandbySetting.isOn(placement)
+                ? links.keyOf(gateway)
+                : null;
+        if (key != null) {
+            String name = prefixOf(gateway) + links.seal().closeAlike(key);
+            if (!placement.settings().containsKey(name) && GatewayWatch.offers(reactor)) {
+                GatewayWatch.revise(reactor, placement, name, Map.of(name, Long.toString(placement.clusterId())));
+            }
+        }
+    }
+
+    /** Those of the clusters that this one was restored from, unless they had another cluster secret. */
+    public static Stream<String> ofLostClusters(Placement placement, GatewayEntry gateway, Seal seal) {
+        String prefix = prefixOf(gateway);
+        return placement.settingsUnder(prefix).entrySet().stream()
+                .filter(used -> !used.getValue().equals(Long.toString(placement.clusterId())))
+                .flatMap(used -> Stream.ofNullable(seal.open(used.getKey().substring(prefix.length()))));
+    }
+
+    private static String prefixOf(GatewayEntry gateway) {
+        return PREFIX + gateway.place() + '/';
+    }
+}
