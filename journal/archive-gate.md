@@ -37,8 +37,8 @@ In a real run at 1,000 a second the folder was taken away for 30 s. Refusals beg
 `OUTAGE_S=300 CORES=4 scripts/drill.sh store-outage 1000` took it away for five minutes, once, on busy cores. Refusals again began in the third second. A node's live heap was 55, 54, 54 and 54 MiB after each minute,
 all was final 6 s after the return, and the audit was clean.
 
-One of 120 seeds of `store-outage` failed at 56b3b39a (seed 6), and **its cause is still there**. Held writes make the router take their shard for silent. It then probed with an order that it had sent 6 ms before,
-and the first of the two refusals became a 504, since the other copy might have been saved. That answer is true, but the suite wants 429. A router that waited for a copy so young would avoid it.
+One of 120 seeds of `store-outage` failed at 56b3b39a (seed 6), which is [now fixed](bugs/store-outage-seed.md). Held writes make the router take their shard for silent. It then probed with an order that it had sent 6 ms before,
+and the first of the two refusals became a 504, since the other copy might have been saved. That answer is true, but the suite wants 429.
 
 ## Turning it on
 

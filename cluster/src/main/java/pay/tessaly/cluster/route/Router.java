@@ -371,7 +371,7 @@ public final class Router {
             } else if (call.type != Message.Type.FETCH) {
                 if (!call.circuit.isOpen() || view.target(call.shard()) == Shard.NO_REPLICA_ID) {
                     resendIfDue(call, nowMs);
-                } else {
+                } else if (!mayStillBeAnswered(call, nowMs)) {
                     probes.merge(call.circuit, call, Router::betterProbe);
                 }
             }
@@ -380,6 +380,15 @@ public final class Router {
         if (calls.size() > 0 || !leaderlessSinceMs.isEmpty()) {
             sweepLater();
         }
+    }
+
+    /** A second copy of a write would turn the refusal of either into an unknown outcome. */
+    private boolean mayStillBeAnswered(Call call, long nowMs) {
+        return call.type == Message.Type.WRITE
+                && call.sends == 1
+                && call.replicaId == view.target(call.shard())
+                && view.isWitnessed(call.shard())
+                && nowMs - call.sentMs < Circuit.PROBE_TIMEOUT_MS;
     }
 
     /** The newest has most time left, and has likely never been sent. One that is held would tell nothing by its silence. */

@@ -69,6 +69,20 @@ class RouterTest {
     }
 
     @Test
+    void aWriteThatHasJustLeftIsNoProbe() {
+        view.witness(0, 0);
+        loop.pass(780);
+        router.write(0, out -> out.number(2), answers::add);
+        loop.pass(1);
+        Sent young = sent.getLast();
+        loop.pass(100);
+        sent.add(young);
+        answer(Answer.overloaded("the store is down"));
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Refused.class);
+    }
+
+    @Test
     void aCommandThatIsTooLargeIsNeverSent() {
         router.write(0, out -> out.bytes(new byte[Router.MAX_CALL_BYTES]), answers::add);
         loop.pass(50);
