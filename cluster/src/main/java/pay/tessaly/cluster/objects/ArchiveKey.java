@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import javax.crypto.KDF;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.HKDFParameterSpec;
@@ -36,6 +37,12 @@ public final class ArchiveKey {
     /** Tells a wrong key from a damaged object. */
     long id() {
         return id;
+    }
+
+    /** Whether that is this secret's id but for a newline at its end, which a file often adds and a shell drops. */
+    boolean differsByANewlineFrom(long otherId) {
+        String bare = new String(secret, UTF_8).stripTrailing();
+        return Stream.of("", "\n", "\r\n").anyMatch(end -> new ArchiveKey(bare + end, source).id == otherId);
     }
 
     String source() {

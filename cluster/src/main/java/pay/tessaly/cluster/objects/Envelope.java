@@ -95,10 +95,14 @@ final class Envelope {
             if (in.getInt() != FORM) {
                 throw new StoreException(Kind.UNREADABLE, "the object " + name + " was written by a later release");
             }
-            if (in.getLong() != key.id()) {
+            long keyId = in.getLong();
+            if (keyId != key.id()) {
                 throw new StoreException(
                         Kind.UNREADABLE,
                         "the object " + name + " is encrypted under another key than this " + key.source()
+                                + (key.differsByANewlineFrom(keyId)
+                                        ? ", which differs from it only by a newline at the end"
+                                        : "")
                                 + ": use the " + ArchiveKey.VARIABLE
                                 + " of the nodes that wrote it, or their TPAY_CLUSTER_SECRET if they had none");
             }

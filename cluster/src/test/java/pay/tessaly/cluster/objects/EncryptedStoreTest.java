@@ -67,6 +67,14 @@ class EncryptedStoreTest {
     }
 
     @Test
+    void andSaysIfOnlyANewlineDiffers() {
+        store(new ArchiveKey("the right secret\n", "TPAY_ARCHIVE_KEY"))
+                .put("a", TOKENS)
+                .join();
+        assertThat(failureOfReading(KEY, "a")).hasMessageContaining("only by a newline");
+    }
+
+    @Test
     void callsEveryChangedByteAndEveryOtherLengthDamage() throws IOException {
         byte[] stored = Envelope.wrap(KEY, "a", TOKENS);
         for (int at = 0; at < stored.length; at++) {
