@@ -85,11 +85,23 @@ Both were changed before the third run, so we don't know how much each gave. Adm
 
 The failed audit also reported 50,120 lost orders, 194,725 wrong states and 79 legs with funds left pending. The examples that we read fit clients that had given up, and none recurred once no client did.
 An order that had only ever been refused counted as lost when its last read got 404. That was the audit's own fault, and is fixed.
-Those counts are still not traced one by one. A repeat of that build on four overloaded cores, with `WARM_S=40`, was still waiting for final states when it was stopped after eight minutes, and so gave no audit.
+That run's findings weren't kept. So the same build was run again, with its audit patched to write down every finding, and with each order read once more at the end.
+It had four overloaded cores, and `RAMP_S=15 WARM_S=30 OUTAGE_S=60` at rate 1500. It failed in the same four ways, and **each finding but the lateness is of an order whose client had given up:**
+
+| Finding | Count | What each one was |
+| --- | --- | --- |
+| Late | 20,831 | 20,827 orders that were given up, and four checkouts that ended late |
+| Lost | 12,055 | An order that no answer had ever shown as saved. All 8,355 given-up orders that had been shown were there |
+| Wrong state | 21,906 | The state that the plan expected after calls which were never made or were refused. The orders were still `authorized` or `requires_action`, and each pending leg had no capture at the gateway |
+| Wrong state | 4 | A refund that succeeded after its client's last look. The cluster showed it, as the gateway did |
+| Funds left pending | 252 | A leg that becomes payable on its client's release, in an order that was given up |
+
+So that repeat lost nothing. Its fault was [the backlog](bugs/take-over-backlog-refuses-sales.md).
+
 With the first authorization gated, one run at rate 1000 on those cores (`RAMP_S=15 WARM_S=30 OUTAGE_S=90`) passed with one `promote` and an audit that found nothing.
 
 **The backlog still takes long.** In the third run the refusals ended about 85 s after the promotion, some 10 s before the first calls would have been overdue. In the first minute only 10 to 18% of new checkouts were accepted.
 In a shorter run with the same outage, each node refused 105,000 calls a second and took 4,900 captures of legs, with its reactors 75% busy. Captures and new orders are refused alike, although each order brings about four more captures.
 Letting captures go first might drain it sooner. That wasn't built.
 
-A promotion waits for the feeds, which a faulty gateway serves slowly: under this workload's faults, reconciliation was up to 107 s behind. In one short run that was promoted during them, `promote` gave up after about 20 s and asked to be run again. The drill now repeats it.
+A promotion waits for the feeds, which a faulty gateway serves slowly: under this workload's faults, reconciliation was up to 107 s behind. In one short run that was promoted during them, `promote` gave up after about 20 s and asked to be run again. It now waits for as long as they make progress.

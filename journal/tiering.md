@@ -31,7 +31,9 @@ By these shares, evicting both the first and the last would give 4.9 times. So n
 **In that run, 1,018,755 new ids came with 38 fetches, where the aim is none.** All fell in the sale's first 27 s, just after a rebuild had moved the leaders. The 800,000 ids after that came with none.
 A new leader reads up to 16 MB again for its search index, and only 7 MB of each shard were local. That is the likely cause, but it wasn't traced.
 An earlier run, on cores so overloaded that its first sale failed the audit and nodes kept giving up their leaders, made 9,979 fetches beside 1.06 million new ids. Neither was traced.
-That sale also failed `clearing`. One repeat with release 0.5.0 on three cores failed `in_time` for 4,246 checkouts, and not `clearing`, so that is untraced too.
+That sale also failed `in_time` and `clearing`, and its findings weren't kept. Two repeats on overloaded cores didn't fail `clearing`. A third, at 338e1162 with all nodes on one core and frozen for 62 s at the sale's end, failed both.
+Its one `clearing` was an entry of a checkout that was overdue and still open. The audit doesn't wait for those, and reads the gateway's record before the journal. Asked afterwards, the gateway had that operation as succeeded, with the entry's amount.
+So an audit that fails `in_time` can fail `clearing` though the books are right.
 
 Ledger shards evict nothing. A statement walks a seller's entries backwards, one read each, `verify` reads each replica's own copy, and accounts live in that history. Each would need a design of its own.
 
@@ -58,7 +60,7 @@ Ranged reads have threads and connections of their own, so that they can't hold 
 
 ## Why it is off by default
 
-It makes the store the only copy, and `up` keeps its archive in a folder that people delete. The window is in bytes, since disks are, and since positions need no clock.
+It leaves the history only in the store, and `up` keeps its archive in a folder that people delete. The window is in bytes, since disks are, and since positions need no clock.
 
 Each replica reads a segment back before it evicts it. That fetches the history once for each replica, but it needs no word from the leader, covers a trailing archive, a replaced one and a predecessor's alike, and tries the very path that later reads take.
 
@@ -66,7 +68,12 @@ Each replica reads a segment back before it evicts it. That fetches the history 
 
 - A split and a restore read all evicted history, and a child needs room for its half until it has taken over. A child that shared its parent's segments would avoid the first, and outlines in the store the second.
 - What stays in an outline is decided once. Holds that were open then stay for good.
-- The store has [the only copy](bugs/evicted-history-has-one-copy.md).
+- Without a second store, [both copies](bugs/evicted-history-has-one-copy.md) are in one.
+
+## Other suites, with a tiny cache
+
+A patched build ran 59 suites, two seeds each, with nothing kept local and a cache of 32 pages. The limits that depend on the cache's size were cut to match.
+With eight pages and the usual limits, event pages never ended, as expected. 56 suites passed. `inherited-outbox` starts at a level that has no archive.
 
 ## What it saves and costs
 

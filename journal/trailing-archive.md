@@ -17,7 +17,7 @@ Without the gate the store holds no state that the cluster was ever in: in the p
 The questions are ordinary reads, so their order needs no clock. Each is answered once its entry is stored, so a cut never names what the store lacks. A backup holds the outboxes meanwhile. A cut instead notes an earlier entry of each shard too,
 and the restore posts what the outbox drops between the two, as [a drill](restoring-the-archive.md#a-drill-of-a-running-cluster) already did. So the restore gained no second way of reading, and the result is a backup, which [the recovery](recovery.md) knows.
 
-The price is that one shard without a leader holds every cut back, and the deletion of old logs with it. A cut is also spoiled if any shard changes its leader within about a second, which is untested on thousands of shards.
+The price is that one shard without a leader holds [every whole cut](bugs/trailing-archive-loses-more.md) back, and the deletion of old logs with it. A cut is also spoiled if any shard changes its leader within about a second, which is untested on thousands of shards.
 
 ## Switching while the store is down
 

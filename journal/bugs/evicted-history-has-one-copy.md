@@ -1,16 +1,17 @@
 # evicted-history-has-one-copy
 
-**Found by** reading the code. **Partly fixed, and open.**
+**Found by** reading the code. **Fixed.**
 
-**How it showed.** If the store loses an evicted segment, its checkouts get 503 for good.
+**How it showed.** If the store lost an evicted segment, its checkouts got 503 for good, and no restore worked.
 
-**Cause.** The store has the only copy, and nothing checked it.
+**Cause.** The store had the only copy, and nothing checked it.
 
-**Fix.** Each leader now lists its segments every five minutes, and reads eight back. It writes again what is lost and
-still local, and `archive status` names the rest.
+**Fix.** A replica evicts a segment only once a second copy is stored, and both read back right. Reads and restores take either. Each leader lists both sets every five minutes, reads eight of each back, and writes again
+what is lost. That also makes the second copies after an upgrade, a take-over or a move of the archive. `keep-local --spare` puts them into another store, and the history then outlives the loss of the whole first one.
 
-**What is left.** There is still one copy. Evicting only what a second store or a backup has too would end that, and
-wasn't built.
+**Not chosen.** Evicting only what a backup has: the cluster can't know that the backup still exists, and nothing could put its records back. Requiring a second store: that would stop the eviction of every cluster that has one, until its disks filled.
+So with one store, the loss of that whole store still takes the evicted checkouts with it.
 
-**Test.** `TroubledStoreTest.historyThatTheStoreSpoilsIsWrittenAgain`, `orIsReportedIfItWasEvicted`, and
-`anEvictedOrderOutlivesTheLossOfOneObject`, which is expected to fail.
+**Cost.** Evicted history takes twice the room in the store, and each replica reads it back twice.
+
+**Test.** `EvictedCopiesTest`, and `TroubledStoreTest.historyThatTheStoreSpoilsIsWrittenAgain`.

@@ -9,6 +9,9 @@
 **Fix.** Each call repeats by itself, as the uploads do, for up to the 5 s that a request may take.
 
 **A second cause** showed in 1 of the next 1,000 seeds, and in 1 of 60 of `take-over-finance`. Every shard must have judged the feeds under its present leader, and a leader let each unmatched row wait 5 s for its saga to end.
-Leaders were changing more often than that. No saga ends in a standby, so its rows are now judged at once. Leaders that change every second or two would still hold a promotion up, unless the operator decides it with `--recover` or `--no-recover`.
+Leaders were changing more often than that. No saga ends in a standby, so its rows are now judged at once.
+
+**A third cause** was that all shards had to be done at one moment. The node that is asked now keeps each shard's verdict, whatever the others answer. Keeping only those of a survey that had succeeded as a whole was tried first, and never ended either.
+`promote` also waits for as long as more shards are being stored, so the tests on real processes run it once.
 
 **Test.** `FlakyPromotionTest`.

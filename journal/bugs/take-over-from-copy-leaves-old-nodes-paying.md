@@ -1,12 +1,19 @@
 # take-over-from-copy-leaves-old-nodes-paying
 
-**Found by** a model's reading of the manual and the journal.
+**Found by** a model's reading of the manual and the journal. **Fixed, but for a snapshot, and a key that is newer than the backup.**
 
 **How it showed.** A take-over of a copy of the store went live at once, while the old nodes never saw its seal. After any restore that lost history, nothing checked that they were stopped.
 
 **Cause.** Only the manual asked for it.
 
-**Fix.** A take-over at another address than the old nodes' gets 409 `may_be_copy` from `promote`, until the operator chooses `--recover` or `--no-recover`. After a recovery, [payouts wait](../recovery.md#refusing-in-both-histories) until the gateways refuse the old keys, or the operator says that the nodes are destroyed.
-A copy that is mounted at the very same address can't be told from the store itself. Nor can the cluster know that a key which it is given is really the old one.
+**Fix.** A take-over from a copy gets 409 `may_be_copy` from `promote`, until the operator chooses `--recover` or `--no-recover`. A copy is known by its address, or by the time at which the store took in the cluster's first object:
+a file's status time, which no tool can copy, or an object's `LastModified`. After a recovery, [payouts wait](../recovery.md#refusing-in-both-histories) until the gateways refuse the old keys, or the operator says that the nodes are destroyed.
 
-**Test.** `CopiedArchiveTest`, and `UntracedTest.payoutsWaitWhileAnOldNodeCouldPayToo`. `CopiedArchiveTest.norIsOneAtTheSameAddress` is expected to fail.
+A mistyped key passed for a revoked one, since a gateway refuses both. Nodes now keep each key that they use in the settings, sealed under the cluster secret (`UsedKeys`), and a restored cluster tries those too.
+
+**A wrong guess:** that a copy at the same address can't be told from the store. Its bytes can't.
+
+**What is left.** A volume's snapshot or a provider's replica keeps those times. It equals the store of a cluster that was lost when it was taken, so [the same proof](archive-tail-loss-is-unseen.md) holds, unless a payment of the old nodes is in the feed.
+A key that the old nodes got after the backup is known only to the operator, so nothing can check its spelling. Nor can the keys on record be read under another cluster secret.
+
+**Test.** `CopiedArchiveTest` and `OldKeysTest`. `CopiedArchiveTest.norIsASnapshotOfItsVolume` is expected to fail.

@@ -426,7 +426,9 @@ public final class Exchange {
 
     /** Only the first answer counts. */
     public void respond(Response response) {
-        if (!answered) {
+        if (!answered && route != null && UnseenSwitch.holdsBack(reactor, route.route(), response)) {
+            UnseenSwitch.await(this, response);
+        } else if (!answered) {
             answered = true;
             if (reservation != null) {
                 reservation.release();

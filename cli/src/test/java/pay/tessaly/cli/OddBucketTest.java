@@ -17,8 +17,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +35,7 @@ import pay.tessaly.cluster.host.StoreException;
 import pay.tessaly.cluster.io.BucketStore;
 import pay.tessaly.http.Identity;
 import pay.tessaly.http.Trust;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** What a bucket's look-alikes, and the proxies before it, may answer. */
 class OddBucketTest {
@@ -58,6 +64,54 @@ class OddBucketTest {
                 HttpServer.create(LOOPBACK, 0),
                 exchange -> answer(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>"));
         assertThat(store.delete("log/1")).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aListingGoesOnFromThePageThatFailed() throws IOException {
+        AtomicInteger calls = new AtomicInteger();
+        ObjectStore store = serve(HttpServer.create(LOOPBACK, 0), exchange -> {
+            int call = calls.incrementAndGet();
+            if (call % 2 == 0) {
+                answer(exchange, 503, "<Error><Code>SlowDown</Code></Error>");
+            } else {
+                answer(
+                        exchange,
+                        200,
+                        "<ListBucketResult><IsTruncated>%b</IsTruncated><NextContinuationToken>t</NextContinuationToken><Contents><Key>x/log/%d</Key></Contents></ListBucketResult>"
+                                .formatted(call < 5, call));
+            }
+        });
+
+        assertThat(store.list("log").join()).containsExactly("1", "3", "5");
+    }
+
+    @Test
+    void uploadsThatHangKeepNoOthersOut() throws IOException {
+        Set<String> hung = ConcurrentHashMap.newKeySet();
+        AtomicBoolean hangs = new AtomicBoolean(true);
+        CompletableFuture<Boolean> mostHang = new CompletableFuture<>();
+        ObjectStore store = serve(HttpServer.create(LOOPBACK, 200), exchange -> {
+            byte[] body = exchange.getRequestBody().readAllBytes();
+            if (hangs.get() && hung.add(exchange.getRequestURI().getPath())) {
+                if (hung.size() == 56) {
+                    mostHang.complete(true);
+                }
+            } else {
+                exchange.getResponseHeaders().set("etag", HexFormat.of().formatHex(Md5Utils.computeMD5Hash(body)));
+                answer(exchange, 200, "");
+            }
+        });
+        for (int each = 0; each < 64; each++) {
+            var _ = store.put("base/" + each, new byte[1 << 20]);
+        }
+        assertThat(mostHang).succeedsWithin(Duration.ofMinutes(1));
+
+        for (String path : List.copyOf(hung)) {
+            assertThat(store.put(path.substring(path.indexOf("base/")), new byte[1 << 20]))
+                    .succeedsWithin(Duration.ofMinutes(1));
+        }
+        hangs.set(false);
+        assertThat(store.put("history/1", new byte[1 << 20])).succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test

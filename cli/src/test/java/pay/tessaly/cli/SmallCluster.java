@@ -127,14 +127,8 @@ final class SmallCluster implements AutoCloseable {
         }
     }
 
-    /** On busy CPUs the command may run out of time while the shards are first stored, and say to run it again. */
     String promote(Map<String, String> environment) throws Exception {
-        List<Tpay> tries = new ArrayList<>();
-        await("the promotion has an outcome", () -> {
-            tries.add(Tpay.start(folder, environment, "promote"));
-            return tries.getLast().process().waitFor() != 3;
-        });
-        return tries.getLast().expectExit(0);
+        return Tpay.start(folder, environment, "promote").expectExit(0);
     }
 
     /** The node's replicas, without the directory's. */

@@ -105,7 +105,7 @@ public final class Server {
                         duties,
                         floor,
                         () -> reactor.view().placement().featureLevel(),
-                        () -> Tiering.isUsed(reactor.view().newest())));
+                        () -> Tiering.mayBeUsed(reactor.view().newest())));
     }
 
     /** A ledger shard's calls are payouts, which are always looked up first, so its replicas ask nothing. */

@@ -51,7 +51,7 @@ record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
             throw new Problem(
                     409,
                     "may_be_copy",
-                    "the old nodes used another address for the archive, so they may have gone on past its seal; run `tpay promote --recover`,"
+                    "the store is a copy, or the old nodes used another address for it, so they may have gone on past its seal; run `tpay promote --recover`,"
                             + " or `--no-recover` if it is the same store or they had stopped for good before it was copied");
         } else {
             unarchived.find(exchange, decided);
@@ -85,9 +85,9 @@ record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
         exchange.noteEffect();
         AtomicBoolean isOpen = new AtomicBoolean(true);
         new Promotion(uplink, uplink.calls(loop, isOpen::get), exchange.placement())
-                .claim(predecessor, loop.wallMs(), outcome -> {
+                .claim(predecessor, loop.wallMs(), (outcome, stored) -> {
                     isOpen.set(false);
-                    exchange.run(() -> onClaim(outcome, then));
+                    exchange.run(() -> onClaim(outcome, stored, then));
                 });
         loop.schedule(STORE_LIMIT_MS, () -> {
             if (isOpen.getAndSet(false)) {
@@ -103,10 +103,11 @@ record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
         });
     }
 
-    private static void onClaim(Promotion.Outcome outcome, Runnable then) {
+    private static void onClaim(Promotion.Outcome outcome, int stored, Runnable then) {
         switch (outcome) {
             case CLAIMED -> then.run();
-            case ARCHIVE_NOT_WHOLE -> throw Problem.unavailable("the cluster has yet to store each of its shards");
+            case ARCHIVE_NOT_WHOLE ->
+                throw Problem.unavailable("the cluster has yet to store each of its shards (at step " + stored + ')');
             case SUPERSEDED ->
                 throw new Problem(
                         409, "superseded", "another restore of the same archive was promoted; stop these nodes");

@@ -1,13 +1,20 @@
 package pay.tessaly.api.backup;
 
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
-import pay.tessaly.api.reconcile.Standing;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
+import pay.tessaly.backoffice.reconcile.ShardStatus;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
 
 /**
  * Whether the gateways' feeds show payments that a standby's archive lacks. A store that was down can't know that its cluster was
@@ -15,24 +22,74 @@ import pay.tessaly.base.Decoder;
  */
 final class UnarchivedPayments {
 
-    private static final long NEVER = Long.MAX_VALUE;
+    private static final long GIVEN_UP_AFTER_MS = 30_000;
 
-    private final AtomicLong firstAskedMs = new AtomicLong(NEVER);
+    private long firstAskedMs;
+    private long givenUpMs = Long.MIN_VALUE;
+
+    /** By shard, for those that have judged those rows. A shard needn't do so again under its next leader. */
+    private final Map<Integer, Boolean> verdicts = new ConcurrentHashMap<>();
 
     /** It answers 503 until every row is judged that the feeds had when this node was first asked. */
     void find(Exchange exchange, Consumer<Boolean> then) {
         long nowMs = exchange.reactor().loop().nowMs();
-        long askedForMs = nowMs - firstAskedMs.accumulateAndGet(nowMs, Math::min);
-        Standing.read(exchange, standing -> {
-            if (standing.lagMs() > askedForMs) {
-                throw Problem.unavailable(
-                        "the gateways' feeds are being compared with the archive (at step " + standing.feedProgress()
-                                + "); if one is down," + " decide with `tpay promote --recover` or `--no-recover`");
-            }
-            new AllShards(exchange)
-                    .survey(
-                            new ReconcileQuery.HasUnarchived(),
-                            answers -> then.accept(answers.stream().anyMatch(Decoder::flag)));
-        });
+        long askedForMs = askedForMs(nowMs);
+        AllShards all = new AllShards(exchange);
+        AtomicLong rowsTaken = new AtomicLong();
+        Fanout.forEach(
+                unjudged(all),
+                (shard, done) -> ask(all, shard, new ReconcileQuery.Status(), done, answer -> {
+                    ShardStatus status = ShardStatus.read(answer);
+                    status.feeds().stream()
+                            .mapToLong(ShardStatus.Feed::position)
+                            .filter(seq -> seq != Long.MAX_VALUE)
+                            .forEach(rowsTaken::addAndGet);
+                    if (status.lagMs() == ShardStatus.UNKNOWN || status.lagMs() > askedForMs) {
+                        done.run();
+                    } else {
+                        ask(all, shard, new ReconcileQuery.HasUnarchived(), done, verdict -> {
+                            verdicts.put(shard.id(), verdict.flag());
+                            done.run();
+                        });
+                    }
+                }),
+                () -> {
+                    if (!unjudged(all).isEmpty()) {
+                        throw Problem.unavailable(
+                                "the gateways' feeds are being compared with the archive (at step %d.%d); if one is down, decide with `tpay promote --recover` or `--no-recover`"
+                                        .formatted(verdicts.size(), rowsTaken.get()));
+                    }
+                    then.accept(verdicts.containsValue(true));
+                });
+    }
+
+    /** A shard that refuses mustn't keep the others' verdicts from being noted. */
+    private static void ask(AllShards all, Shard shard, Encodable query, Runnable ifRefused, Consumer<Decoder> then) {
+        Exchange exchange = all.exchange();
+        exchange.reactor()
+                .router()
+                .read(
+                        shard.id(),
+                        all.checked(query),
+                        0,
+                        answer -> exchange.run(
+                                answer instanceof Answer.Ok ? () -> then.accept(Exchange.open(answer)) : ifRefused));
+    }
+
+    /** A promotion that was given up starts anew, since the feeds have gone on. */
+    private synchronized long askedForMs(long nowMs) {
+        if (nowMs >= givenUpMs) {
+            firstAskedMs = nowMs;
+            verdicts.clear();
+        }
+        givenUpMs = nowMs + GIVEN_UP_AFTER_MS;
+        return nowMs - firstAskedMs;
+    }
+
+    /** A parent judges the rows of a child that is still filling. */
+    private List<Shard> unjudged(AllShards all) {
+        return all.list().stream()
+                .filter(shard -> !all.isFilling(shard) && !verdicts.containsKey(shard.id()))
+                .toList();
     }
 }

@@ -39,10 +39,7 @@ record ArchiveRoutes(ArchiveControl archive) {
 
     private void enable(Exchange exchange) {
         Fields body = exchange.body(Set.of("url", "replace", "wait"));
-        String url = body.text("url");
-        if (url.isEmpty() || url.length() > MAX_URL_CHARS || url.chars().anyMatch(Character::isISOControl)) {
-            throw Problem.invalid("url", "must be 1 to " + MAX_URL_CHARS + " characters, none of them a control");
-        }
+        String url = addressIn(body, "url");
         if (StandbySetting.isOn(exchange.placement())) {
             throw new Problem(
                     409, "not_promoted", "a drill or a standby must not start an archive beside its original's");
@@ -63,18 +60,24 @@ record ArchiveRoutes(ArchiveControl archive) {
                             () -> show(exchange));
             return;
         }
-        archive.open(
+        onceOpen(
+                exchange,
                 url,
-                obstacle -> exchange.resume(() -> {
-                    requireNone(obstacle);
-                    new DirectoryWrites(exchange)
-                            .revise(
-                                    ArchiveSetting.NAME,
-                                    placement -> isDone.test(placement)
-                                            ? Map.of()
-                                            : ArchiveMove.to(archive.newEpoch(placement, url, waits), placement),
-                                    () -> leave(exchange));
-                }));
+                () -> new DirectoryWrites(exchange)
+                        .revise(
+                                ArchiveSetting.NAME,
+                                placement -> isDone.test(placement)
+                                        ? Map.of()
+                                        : ArchiveMove.to(archive.newEpoch(placement, url, waits), placement),
+                                () -> leave(exchange)));
+    }
+
+    private static String addressIn(Fields body, String field) {
+        String url = body.text(field);
+        if (url.isEmpty() || url.length() > MAX_URL_CHARS || url.chars().anyMatch(Character::isISOControl)) {
+            throw Problem.invalid(field, "must be 1 to " + MAX_URL_CHARS + " characters, none of them a control");
+        }
+        return url;
     }
 
     /** It needs no store, since it is the way out while that is down. */
@@ -89,7 +92,7 @@ record ArchiveRoutes(ArchiveControl archive) {
                     "archive_in_use",
                     "payments can wait for the archive only once it has caught up; `tpay archive status` says how far it is");
         }
-        return change(setting.switched());
+        return ArchiveMove.switching(setting, placement);
     }
 
     private static @Nullable ArchiveSetting settled(Placement placement) {
@@ -135,8 +138,7 @@ record ArchiveRoutes(ArchiveControl archive) {
                         placement -> {
                             ArchiveSetting setting = settled(placement);
                             if (setting != null
-                                    && (setting.stage().isComplete()
-                                            || setting.stage().isSwitchUnrecorded())) {
+                                    && (setting.stage().isComplete() || ArchiveMove.holdsTransfers(placement))) {
                                 throw new Problem(
                                         409,
                                         "archive_in_use",
@@ -154,14 +156,30 @@ record ArchiveRoutes(ArchiveControl archive) {
     }
 
     private void keepLocal(Exchange exchange) {
-        long bytes = exchange.body(Set.of("bytes")).whole("bytes", 0, MAX_KEPT_BYTES, Tiering.KEEP_ALL);
-        exchange.requireLevel(FeatureLevel.V0_5);
-        new DirectoryWrites(exchange)
-                .revise(ArchiveSetting.NAME, placement -> keeping(placement, bytes), () -> show(exchange));
+        Fields body = exchange.body(Set.of("bytes", "spare_url"));
+        long bytes = body.whole("bytes", 0, MAX_KEPT_BYTES, Tiering.KEEP_ALL);
+        String spares = body.has("spare_url") ? addressIn(body, "spare_url") : null;
+        exchange.requireLevel(spares == null ? FeatureLevel.V0_5 : FeatureLevel.V0_6);
+        Runnable save = () -> new DirectoryWrites(exchange)
+                .revise(ArchiveSetting.NAME, placement -> keeping(placement, bytes, spares), () -> show(exchange));
+        if (spares == null) {
+            save.run();
+        } else {
+            onceOpen(exchange, spares, save);
+        }
     }
 
-    private static Map<String, String> keeping(Placement placement, long bytes) {
-        if (bytes == Tiering.KEEP_ALL && !Tiering.isUsed(placement)) {
+    private void onceOpen(Exchange exchange, String url, Runnable then) {
+        archive.open(
+                url,
+                obstacle -> exchange.resume(() -> {
+                    requireNone(obstacle);
+                    then.run();
+                }));
+    }
+
+    private static Map<String, String> keeping(Placement placement, long bytes, @Nullable String spares) {
+        if (bytes == Tiering.KEEP_ALL && spares == null && !Tiering.isUsed(placement)) {
             return Map.of();
         }
         if (ArchiveSetting.of(placement) == null) {
@@ -170,7 +188,10 @@ record ArchiveRoutes(ArchiveControl archive) {
                     "no_archive",
                     "old history can leave the disks only for an archive; run `tpay archive enable` first");
         }
-        return Map.of(Tiering.KEEP_LOCAL, Long.toString(bytes));
+        String kept = Long.toString(bytes);
+        return spares == null
+                ? Map.of(Tiering.KEEP_LOCAL, kept)
+                : Map.of(Tiering.KEEP_LOCAL, kept, Tiering.SPARE_STORE, spares);
     }
 
     private static Map<String, String> change(ArchiveSetting setting) {
@@ -196,6 +217,7 @@ record ArchiveRoutes(ArchiveControl archive) {
             if (Tiering.keepLocalBytes(placement) != Tiering.KEEP_ALL) {
                 json.writeNumberProperty("keep_local_bytes", Tiering.keepLocalBytes(placement));
             }
+            Json.optional(json, "spare_url", placement.settings().getOrDefault(Tiering.SPARE_STORE, ""));
             Json.objects(
                     json,
                     "problems",

@@ -13,9 +13,8 @@ import pay.tessaly.engine.shard.ShardKinds;
  * How far reconciliation has got, over all shards.
  *
  * @param lagMs every shard has, under its present leader, judged the feed up to this long ago
- * @param feedProgress rises as the shards take rows
  */
-public record Standing(long lagMs, long openPayoutBreaks, long feedProgress) {
+public record Standing(long lagMs, long openPayoutBreaks) {
 
     public static void read(Exchange exchange, Consumer<Standing> then) {
         AllShards all = new AllShards(exchange);
@@ -23,17 +22,14 @@ public record Standing(long lagMs, long openPayoutBreaks, long feedProgress) {
         all.survey(new ReconcileQuery.Status(), answers -> {
             long lagMs = 0;
             long payoutBreaks = 0;
-            long progress = 0;
+
             for (int i = 0; i < shards.size(); i++) {
                 ShardStatus status = ShardStatus.read(answers.get(i));
                 lagMs = Math.max(lagMs, status.lagMs() == ShardStatus.UNKNOWN ? Long.MAX_VALUE : status.lagMs());
-                progress += status.feeds().stream()
-                        .mapToLong(ShardStatus.Feed::position)
-                        .filter(seq -> seq != Long.MAX_VALUE)
-                        .sum();
+
                 payoutBreaks += shards.get(i).kind().equals(ShardKinds.LEDGER) ? status.openBreaks() : 0;
             }
-            then.accept(new Standing(lagMs, payoutBreaks, progress));
+            then.accept(new Standing(lagMs, payoutBreaks));
         });
     }
 }

@@ -51,7 +51,7 @@ calls:
   PUT /v1/cluster/archive/keep-local:
     operationId: setKeepLocal
     summary: Let old checkouts leave the local disks
-    description: The archive's store then has their only copy. Without an archive it gets 409 `no_archive`.
+    description: They are stored twice first. Without an archive it gets 409 `no_archive`, and with a `spare_url` that fails its test 422 `unusable_store`.
     body: KeepLocalRequest
     answers: {200: Archive}
   PUT /v1/cluster/leader-zone:
@@ -180,7 +180,7 @@ calls:
     summary: Declare that a restored cluster is the live one
     description: >-
       After a take-over it gets 503 until the gateways' feeds are read. It is then `live`, or `replaying` if the archive may lack payments.
-      A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted.
+      A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted. A copy of the store gets 409 `may_be_copy` without `recover`.
     body: Promotion
     bodiless: true
     answers: {200: Promoted}
@@ -380,6 +380,7 @@ schemas:
     type: object
     properties:
       bytes: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000, description: 'How much of each checkout shard''s newest history stays whole. Without it nothing more leaves, and nothing comes back.'}
+      spare_url: {type: string, minLength: 1, maxLength: 1024, description: 'The store for the second copy. Without it the last one stays, which at first is the archive''s own.'}
   Archive:
     type: object
     required: [state]
@@ -393,6 +394,7 @@ schemas:
       lag_ms: {type: integer, minimum: 0, description: 'How long the oldest entry has waited, or the store has been silent. If nothing waits, how much a restore would lose.'}
       history_left_bytes: {type: integer, minimum: 0, description: Old history that is still to be uploaded.}
       keep_local_bytes: {type: integer, format: int64, minimum: 0, description: Absent if no history is to leave the local disks.}
+      spare_url: {type: string, description: 'The store for the second copy of evicted history, if one was named.'}
       evicted_bytes: {type: integer, format: int64, minimum: 0, description: 'How much history the checkout shards have evicted, counted once for each shard.'}
       shards_left: {type: array, items: {type: integer}, description: Shards that have no leader or whose leader has yet to catch the archive up.}
       nodes_left: {type: array, items: {$ref: Id}, description: Members that are down or have yet to hear of this state.}

@@ -178,6 +178,9 @@ public final class Delivery {
     }
 
     private void noteEnd() {
+        if (leader.gate().isLossUnseen()) {
+            return;
+        }
         long end = history.end();
         if (leader.gate().hasPassed(leader.gate().applied())) {
             archivedEnd = end;

@@ -1,7 +1,9 @@
 package pay.tessaly.cli.operate;
 
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.ArchiveEnabling;
 import pay.tessaly.cli.local.ArchiveReport;
+import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,7 +48,7 @@ public final class ArchiveCommand extends RemoteCommand {
         ArchiveReport report = enabling().setWaiting(false);
         System.err.println(
                 "From now on a restore loses what the store lacks: a few seconds, or everything since it failed if it is down.\n"
-                        + "If the cluster is lost before the store is back, promote its successor with --recover.");
+                        + "While it is down, answers wait until the first new sale shows in the settlement feed.");
         return say(report);
     }
 
@@ -60,7 +62,7 @@ public final class ArchiveCommand extends RemoteCommand {
     @Command(
             name = "keep-local",
             description = {
-                "Let old checkouts leave the nodes' disks. The store then has their only copy, and the archive can't be turned off.",
+                "Let old checkouts leave the nodes' disks. They are stored twice first, and the archive can't be turned off.",
                 "They can still be read, repeated, refunded and charged back."
             })
     int keepLocal(
@@ -69,12 +71,24 @@ public final class ArchiveCommand extends RemoteCommand {
                             converter = KeptSize.Converter.class,
                             description =
                                     "How much of each checkout shard's newest history stays, such as 20GB. With all, nothing more leaves.")
-                    KeptSize size)
+                    KeptSize size,
+            @Option(
+                            names = "--spare",
+                            paramLabel = "URL",
+                            description =
+                                    "Another store for the second copy, so that they outlive the loss of the archive's. Default: the last one given, or the archive's own.")
+                    @Nullable
+                    String spare)
             throws InterruptedException {
-        String body =
-                size.bytes().isEmpty() ? "{}" : "{\"bytes\": " + size.bytes().getAsLong() + '}';
-        return say(new ArchiveReport(
-                remote().send("PUT", ArchiveReport.PATH + "/keep-local", body).json()));
+        Long bytes = size.bytes().isEmpty() ? null : size.bytes().getAsLong();
+        return say(new ArchiveReport(remote().call(
+                        "PUT",
+                        ArchiveReport.PATH + "/keep-local",
+                        Remote.fields(
+                                "bytes",
+                                bytes,
+                                "spare_url",
+                                spare == null ? null : ArchiveEnabling.addressOf(spare)))));
     }
 
     private ArchiveEnabling enabling() {

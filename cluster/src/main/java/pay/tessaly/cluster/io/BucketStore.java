@@ -3,6 +3,8 @@ package pay.tessaly.cluster.io;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +16,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.ObjectStore;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -42,6 +47,11 @@ public final class BucketStore implements ObjectStore {
     /** A large upload is given as long as it takes at this rate. Buffers on the way hide its progress, so it may be silent all that time. */
     private static final int LEAST_BYTES_PER_S = 4000;
 
+    private static final RetryStrategy PAGE_RETRIES = AwsRetryStrategy.standardRetryStrategy().toBuilder()
+            .maxAttempts(8)
+            .circuitBreakerEnabled(false)
+            .build();
+
     private static final int NOT_FOUND = 404;
     private static final int FORBIDDEN = 403;
     private static final int PRECONDITION_FAILED = 412;
@@ -53,7 +63,7 @@ public final class BucketStore implements ObjectStore {
     private final BucketClient uploadClient;
     private final StoreThreads threads = new StoreThreads(CONNECTIONS);
     private final StoreThreads rangeThreads = new StoreThreads(CONNECTIONS);
-    private final StoreThreads uploadThreads = new StoreThreads(CONNECTIONS);
+    private final LargeUploads uploads = new LargeUploads(CONNECTIONS);
 
     /** The reads that wait for a thread, and the large ones whose bytes are arriving. A repeat could only slow these down, so it joins them. */
     private final Map<Read, CompletableFuture<Optional<byte[]>>> joinable = new ConcurrentHashMap<>();
@@ -78,7 +88,7 @@ public final class BucketStore implements ObjectStore {
     private CompletableFuture<Boolean> write(String name, byte[] content, @Nullable String ifNoneMatch) {
         boolean isLarge = content.length >= LARGE_BYTES;
         Duration limit = SILENCE.multipliedBy(2).plusSeconds(content.length / LEAST_BYTES_PER_S);
-        return call(isLarge ? uploadThreads : threads, isLarge ? uploadClient : client, "write", name, s3 -> {
+        return call(isLarge ? uploads : threads, isLarge ? uploadClient : client, "write", name, s3 -> {
             try {
                 String tag = s3.putObject(
                                 put -> put.bucket(address.bucket())
@@ -103,13 +113,21 @@ public final class BucketStore implements ObjectStore {
         if (tag != null && tag.contains(HexFormat.of().formatHex(Md5Utils.computeMD5Hash(content)))) {
             return;
         }
-        var listing = s3.listObjectsV2(list -> list.bucket(address.bucket())
-                .prefix(keyOf(name))
-                .maxKeys(1)
-                .overrideConfiguration(call -> call.apiCallTimeout(SILENCE)));
-        if (listing.contents().stream().noneMatch(object -> object.key().equals(keyOf(name)))) {
+        if (listed(s3, name).isEmpty()) {
             throw SdkClientException.create("it answered as if it had stored the object, but doesn't list it");
         }
+    }
+
+    private Optional<S3Object> listed(S3Client s3, String name) {
+        return s3
+                .listObjectsV2(list -> list.bucket(address.bucket())
+                        .prefix(keyOf(name))
+                        .maxKeys(1)
+                        .overrideConfiguration(call -> call.apiCallTimeout(SILENCE)))
+                .contents()
+                .stream()
+                .filter(object -> object.key().equals(keyOf(name)))
+                .findAny();
     }
 
     /** {@code fromBytes} would copy it. */
@@ -173,19 +191,33 @@ public final class BucketStore implements ObjectStore {
         return call(
                 "list",
                 folder,
-                s3 -> s3
-                        .listObjectsV2Paginator(list -> list.bucket(address.bucket())
-                                .prefix(prefix)
-                                .delimiter("/")
-                                .startAfter(after.isEmpty() ? null : prefix + after))
-                        .stream()
-                        .flatMap(BucketStore::keysOn)
+                s3 -> keysUnder(s3, prefix, after).stream()
                         .filter(key -> key.startsWith(prefix))
                         .map(key -> key.substring(prefix.length()).split("/", 2)[0])
                         .filter(name -> name.compareTo(after) > 0)
                         .distinct()
                         .sorted()
                         .toList());
+    }
+
+    private List<String> keysUnder(S3Client s3, String prefix, String after) {
+        var request = ListObjectsV2Request.builder()
+                .bucket(address.bucket())
+                .prefix(prefix)
+                .delimiter("/")
+                .startAfter(after.isEmpty() ? null : prefix + after);
+        List<String> keys = new ArrayList<>();
+        while (true) {
+            ListObjectsV2Response page = s3.listObjectsV2(request.build());
+            keysOn(page).forEach(keys::add);
+            if (!page.isTruncated()) {
+                return keys;
+            }
+            // A caller's repeat would start again at the first page.
+            request.continuationToken(page.nextContinuationToken())
+                    .overrideConfiguration(call -> call.addPlugin(
+                            config -> config.overrideConfiguration(all -> all.retryStrategy(PAGE_RETRIES))));
+        }
     }
 
     /** The SDK reads any other page, or none, as a listing with no keys. */
@@ -196,6 +228,17 @@ public final class BucketStore implements ObjectStore {
         return Stream.concat(
                 page.contents().stream().map(S3Object::key),
                 page.commonPrefixes().stream().map(CommonPrefix::prefix));
+    }
+
+    @Override
+    public CompletableFuture<String> stamp(String name) {
+        return call(
+                "list",
+                name,
+                s3 -> listed(s3, name)
+                        .map(S3Object::lastModified)
+                        .map(Instant::toString)
+                        .orElse(""));
     }
 
     @Override
@@ -224,7 +267,7 @@ public final class BucketStore implements ObjectStore {
 
     /** Whatever an answer makes the SDK throw is the store's fault, and mustn't stop the node. */
     private <T> CompletableFuture<T> call(
-            StoreThreads callers, BucketClient through, String verb, String name, Function<S3Client, T> request) {
+            StoreCallers callers, BucketClient through, String verb, String name, Function<S3Client, T> request) {
         return callers.call(
                 verb + " s3://" + address.bucket() + '/' + keyOf(name) + " at " + address.endpoint(), () -> {
                     try {

@@ -57,6 +57,11 @@ public final class EncryptedStore implements ObjectStore {
     }
 
     @Override
+    public CompletableFuture<String> stamp(String name) {
+        return store.stamp(name);
+    }
+
+    @Override
     public CompletableFuture<Void> delete(String name) {
         return store.delete(name);
     }

@@ -22,6 +22,12 @@ public final class ArchiveMove {
     /** A setting of the last epoch that began on history which the archive had. Any other copies all, also one that release 0.5 began. */
     private static final String CONTINUED = ArchiveSetting.NAME + "-continued";
 
+    /** Set from the moment that payments stop waiting for a store, until a restore from it would know. Since V0_6. */
+    private static final String UNSEEN = ArchiveSetting.NAME + "-switch-unseen";
+
+    /** The change once a store or a settlement feed shows that switch. */
+    public static final Map<String, String> SEEN = Map.of(UNSEEN, "");
+
     private static final int MAX_LEFT = 16;
 
     private ArchiveMove() {}
@@ -29,16 +35,41 @@ public final class ArchiveMove {
     /** An archive that payments wait for is left by way of {@link ArchiveSetting.Stage#OPENING}, so that it stays whole. */
     public static Map<String, String> to(ArchiveSetting start, Placement placement) {
         ArchiveSetting old = ArchiveSetting.of(placement);
-        boolean opensFirst =
-                old != null && old.stage().waits() && placement.featureLevel().atLeast(FeatureLevel.V0_6);
+        boolean opensFirst = !unseenIfWaiting(placement).isEmpty();
         Map<String, String> changes = new TreeMap<>(
                 Tiering.replacing(placement, opensFirst ? start.at(ArchiveSetting.Stage.OPENING) : start));
         changes.put(START, start.value());
+        changes.putAll(unseenIfWaiting(placement));
         changes.putAll(leaving(
                 Stream.concat(Stream.ofNullable(old).map(ArchiveSetting::url), leftStores(placement).stream()),
                 start.url(),
                 placement));
         return changes;
+    }
+
+    /** The first step towards the other kind of archive. */
+    public static Map<String, String> switching(ArchiveSetting from, Placement placement) {
+        Map<String, String> changes = new TreeMap<>(unseenIfWaiting(placement));
+        changes.put(ArchiveSetting.NAME, from.switched().value());
+        return changes;
+    }
+
+    private static Map<String, String> unseenIfWaiting(Placement placement) {
+        ArchiveSetting old = ArchiveSetting.of(placement);
+        return old != null && old.stage().waits() && placement.featureLevel().atLeast(FeatureLevel.V0_6)
+                ? Map.of(UNSEEN, old.value())
+                : Map.of();
+    }
+
+    /** Whether a restore could lose what happens now, and still pass for complete. Nothing is confirmed meanwhile. */
+    public static boolean isSwitchUnseen(Placement placement) {
+        return ArchiveSetting.under(UNSEEN, placement) != null;
+    }
+
+    /** Whether refunds and payouts wait. One that is pending has no row in a feed, so a restore could pay it again. */
+    public static boolean holdsTransfers(Placement placement) {
+        ArchiveSetting now = ArchiveSetting.of(placement);
+        return (now != null && now.stage().isSwitchUnrecorded()) || isSwitchUnseen(placement);
     }
 
     /** The change for an epoch whose store has the history already. */

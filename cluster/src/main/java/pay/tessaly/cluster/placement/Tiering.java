@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The settings by which old history leaves the local disks, and is found again. Since V0_5. Their names start with the archive's, so that they are revised with it. */
 public final class Tiering {
@@ -14,6 +15,9 @@ public final class Tiering {
 
     /** The stores that may have evicted history which the present archive lacks, one a line. */
     public static final String EARLIER_STORES = ArchiveSetting.NAME + "-earlier-stores";
+
+    /** The address of the store that has the second copy of evicted history, unless that is the archive's. Since V0_6. */
+    public static final String SPARE_STORE = ArchiveSetting.NAME + "-spare-store";
 
     public static final long KEEP_ALL = Long.MAX_VALUE;
 
@@ -40,6 +44,11 @@ public final class Tiering {
         return !placement.settings().getOrDefault(KEEP_LOCAL, "").isEmpty();
     }
 
+    /** Like {@link #isUsed}, for settings that may be out of date. */
+    public static boolean mayBeUsed(Placement placement) {
+        return isUsed(placement) || ArchiveSetting.of(placement) != null;
+    }
+
     public static long keepLocalBytes(Placement placement) {
         return isUsed(placement) ? Long.parseLong(placement.settings().getOrDefault(KEEP_LOCAL, "")) : KEEP_ALL;
     }
@@ -55,6 +64,14 @@ public final class Tiering {
             Store.allUnder(EARLIER_STORES, placement).forEach(stores::add);
         }
         return List.copyOf(stores);
+    }
+
+    /** Where the second copies are written. Null if the cluster has never had an archive of its own. */
+    public static @Nullable Store spareStore(Placement placement) {
+        ArchiveSetting archive = ArchiveSetting.latest(placement);
+        return archive == null
+                ? null
+                : new Store(archive.clusterId(), placement.settings().getOrDefault(SPARE_STORE, archive.url()));
     }
 
     /** The changes that put another archive in the place of the present one. */

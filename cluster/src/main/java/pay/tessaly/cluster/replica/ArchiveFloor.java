@@ -60,7 +60,7 @@ final class ArchiveFloor {
     @Nullable
     LogPosition end() {
         Uplink uplink = archiver.uplink(loop);
-        if (uplink == null || !applies()) {
+        if (uplink == null || !applies() || archiver.isNewChild(shard, loop.nowMs())) {
             return LogPosition.EMPTY;
         }
         if (uplink != asked) {

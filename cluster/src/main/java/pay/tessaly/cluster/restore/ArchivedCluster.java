@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -174,7 +175,7 @@ public final class ArchivedCluster {
             while (!unasked.isEmpty()
                     && ahead.size() < MAX_SEGMENTS_AHEAD
                     && unasked.getFirst().from() < name.from() + BYTES_AHEAD) {
-                ahead.add(store.startFind(unasked.remove().in(owner), Segment::read));
+                ahead.add(startFind(owner, unasked.remove()));
             }
             Segment segment = store.join(ahead.remove()).orElseThrow(() -> BlockingStore.missing(name.in(owner)));
             if (segment.isInherited()) {
@@ -188,6 +189,11 @@ public final class ArchivedCluster {
         }
     }
 
+    private CompletableFuture<Optional<Segment>> startFind(Names owner, Segment.Name name) {
+        var first = store.startFind(name.in(owner), Segment::read);
+        return Segment.eitherCopy(first, () -> store.startFind(name.under(owner.spares(name.shard())), Segment::read));
+    }
+
     /** How far whole segments cover a shard's history, without passing this position. */
     long segmentsEnd(int shard, long limit) {
         return unbrokenSegments(names, shard, ShardFiles.START, limit).stream()
@@ -199,7 +205,10 @@ public final class ArchivedCluster {
 
     /** An inherited segment spans many. A cluster that has since written its own doesn't need it, so the shortest is taken. */
     private List<Segment.Name> unbrokenSegments(Names owner, int shard, long from, long upTo) {
-        ArrayDeque<Segment.Name> later = new ArrayDeque<>(Segment.Name.allIn(store.list(owner.history(shard)), shard));
+        ArrayDeque<Segment.Name> later = Stream.of(owner.history(shard), owner.spares(shard))
+                .flatMap(folder -> Segment.Name.allIn(store.list(folder), shard).stream())
+                .sorted(Comparator.comparingLong(Segment.Name::from))
+                .collect(Collectors.toCollection(ArrayDeque::new));
         PriorityQueue<Segment.Name> begun =
                 new PriorityQueue<>(Comparator.comparingLong(name -> name.to() - name.from()));
         List<Segment.Name> chain = new ArrayList<>();

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.restore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.Mark;
@@ -30,6 +31,7 @@ public final class Promotion {
     private final Uplink uplink;
     private final StoreCalls calls;
     private final Placement placement;
+    private int stored;
 
     public Promotion(Uplink uplink, StoreCalls calls, Placement placement) {
         this.uplink = uplink;
@@ -37,18 +39,18 @@ public final class Promotion {
         this.placement = placement;
     }
 
-    /** It can be repeated. */
-    public void claim(long predecessor, long wallMs, Consumer<Outcome> then) {
+    /** It can be repeated. Its outcome comes with the number of shards that it found stored. */
+    public void claim(long predecessor, long wallMs, ObjIntConsumer<Outcome> then) {
         String name = new Names(predecessor).successor();
         checkFrom(0, isWhole -> {
             if (!isWhole || !uplink.setting().stage().protects()) {
-                then.accept(Outcome.ARCHIVE_NOT_WHOLE);
+                then.accept(Outcome.ARCHIVE_NOT_WHOLE, stored);
                 return;
             }
             calls.putIfAbsent(
                     name,
                     new Mark(wallMs, placement.clusterId()).toBytes(),
-                    () -> calls.get(name, mark -> mark.map(this::outcomeOf).ifPresent(then)));
+                    () -> calls.get(name, mark -> mark.ifPresent(found -> then.accept(outcomeOf(found), stored))));
         });
     }
 
@@ -69,6 +71,7 @@ public final class Promotion {
         for (Shard shard : shards) {
             check(shard.id(), isStored -> {
                 answers.add(isStored);
+                stored += isStored ? 1 : 0;
                 if (answers.size() == shards.size() && answers.contains(false)) {
                     then.accept(false);
                 } else if (answers.size() == shards.size()) {

@@ -44,6 +44,19 @@ public interface Gate {
         whenArchived(task);
     }
 
+    /** Whether nothing may be confirmed, because a restore would neither have it nor know of any loss. */
+    default boolean isLossUnseen() {
+        return false;
+    }
+
+    /** The time of day since which this leader has added nothing to a store that passes for complete, while {@link #isLossUnseen}. */
+    default long unseenSinceMs() {
+        return Long.MAX_VALUE;
+    }
+
+    /** A settlement feed shows a payment from after that time, so a restore would know. */
+    default void noteSeen() {}
+
     /**
      * Answers with the place in the archive of the last entry that is applied, once that is stored.
      *

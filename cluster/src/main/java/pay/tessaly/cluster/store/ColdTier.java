@@ -13,10 +13,7 @@ import pay.tessaly.base.ShardHistory;
  * peers, and reads whole records back. It is used on the replica's loop.
  */
 public final class ColdTier {
-    /** Nobody waits for the reading back of a segment, so it may be as slow as the link is. */
-    private static final int READ_BACK_BYTES_PER_MS = 10;
 
-    private final int shard;
     private final Supplier<HistoryFile> file;
     private final Jobs jobs;
     private final Scrubber scrubber;
@@ -24,8 +21,8 @@ public final class ColdTier {
     private long freedUpTo = HistoryFile.START;
     private String lastFailure = "";
 
-    ColdTier(int shard, Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, FetchedPages pages) {
-        this.shard = shard;
+    ColdTier(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, FetchedPages pages) {
+
         this.file = file;
         this.jobs = jobs;
         this.scrubber = scrubber;
@@ -38,7 +35,7 @@ public final class ColdTier {
     }
 
     /**
-     * Makes the outline of the next segment, if the store gives the very records that the disk has. That frees nothing yet.
+     * Makes the outline of the next segment, if both stored copies have the very records that the disk has. That frees nothing yet.
      *
      * @param reach the position that the segment must reach
      * @param upTo the end of a record, no earlier than that, which a checkpoint covers
@@ -50,34 +47,27 @@ public final class ColdTier {
         long from = end();
         jobs.attempt(
                 () -> file.get().recordsReaching(from, reach, upTo),
-                own -> {
-                    long to = from + own.length;
-                    pages.read(
-                            new StoredSegments.Part(shard, from, to, from, to),
-                            READ_BACK_BYTES_PER_MS,
-                            stored -> jobs.get(() -> outlineIfSame(from, own, stored, rule), isSame -> {
-                                if (isSame) {
-                                    then.accept(true);
-                                } else {
-                                    onFailure.accept(
-                                            "it has other records than this replica from byte " + from + " on");
-                                }
-                            }),
-                            onFailure);
-                },
+                own -> pages.secure(
+                        from,
+                        own,
+                        isSame -> {
+                            if (isSame) {
+                                jobs.run(() -> outline(from, own, rule), () -> then.accept(true));
+                            } else {
+                                onFailure.accept(
+                                        "it lacks this replica's records from byte " + from + " on, or has others");
+                            }
+                        },
+                        onFailure),
                 damage -> {
                     scrubber.report(damage);
                     then.accept(false);
                 });
     }
 
-    private boolean outlineIfSame(long from, byte[] own, byte[] stored, ShardHistory.Evictable rule) {
-        if (!Arrays.equals(own, stored)) {
-            return false;
-        }
+    private void outline(long from, byte[] own, ShardHistory.Evictable rule) {
         KeyIndex index = file.get().index();
         outlines().put(outlines().make(from, own, item -> rule.test(item, () -> index.hasLater(item))));
-        return true;
     }
 
     public boolean hasUnfreedBefore(long position) {

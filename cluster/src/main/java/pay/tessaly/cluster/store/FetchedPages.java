@@ -27,6 +27,9 @@ final class FetchedPages implements EvictedRecords.Pages {
     /** A large fetch is given as much longer as it takes at 1 MB a second. */
     private static final int BYTES_PER_MS = 1000;
 
+    /** Nobody waits for an eviction, so it may be as slow as the link is. */
+    private static final int SECURED_BYTES_PER_MS = 4;
+
     private final class Fetch implements Evicted.Fetch {
         final List<Runnable> onArrival = new ArrayList<>();
         final List<Consumer<String>> onFailure = new ArrayList<>();
@@ -119,14 +122,10 @@ final class FetchedPages implements EvictedRecords.Pages {
     /** The records that some pages in a row stand for. They are checked, and not kept. */
     void read(Outline outline, List<Outline.Page> pages, Consumer<byte[]> then, Consumer<String> onFailure) {
         long from = pages.getFirst().from();
-        read(
-                new StoredSegments.Part(
-                        shard,
-                        outline.from(),
-                        outline.to(),
-                        from,
-                        pages.getLast().to()),
-                BYTES_PER_MS,
+        long to = pages.getLast().to();
+        await(
+                segments.read(new StoredSegments.Part(shard, outline.from(), outline.to(), from, to)),
+                (to - from) / BYTES_PER_MS,
                 records -> {
                     if (pages.stream().allMatch(page -> page.standsFor(records, (int) (page.from() - from)))) {
                         then.accept(records);
@@ -137,9 +136,20 @@ final class FetchedPages implements EvictedRecords.Pages {
                 onFailure);
     }
 
-    void read(StoredSegments.Part part, int leastBytesPerMs, Consumer<byte[]> then, Consumer<String> onFailure) {
+    /** See {@link StoredSegments#secure}. */
+    void secure(long from, byte[] records, Consumer<Boolean> then, Consumer<String> onFailure) {
+        long to = from + records.length;
+        await(
+                segments.secure(new StoredSegments.Part(shard, from, to, from, to), records),
+                records.length / SECURED_BYTES_PER_MS,
+                then,
+                onFailure);
+    }
+
+    private <T> void await(
+            CompletableFuture<T> outcome, long transferMs, Consumer<T> then, Consumer<String> onFailure) {
         // The timer mustn't keep the records in memory.
-        ArrayDeque<CompletableFuture<byte[]>> unanswered = new ArrayDeque<>(List.of(segments.read(part)));
+        ArrayDeque<CompletableFuture<T>> unanswered = new ArrayDeque<>(List.of(outcome));
         ObjectStore.then(
                 unanswered.element(),
                 loop,
@@ -149,7 +159,7 @@ final class FetchedPages implements EvictedRecords.Pages {
                 },
                 failure -> onFailure.accept(String.valueOf(failure.getMessage())));
         loop.schedule(
-                PATIENCE_MS + (part.to() - part.from()) / leastBytesPerMs,
+                PATIENCE_MS + transferMs,
                 () -> unanswered.forEach(call -> call.completeExceptionally(
                         new StoreException(StoreException.Kind.UNAVAILABLE, "it is slow, or doesn't answer"))));
     }

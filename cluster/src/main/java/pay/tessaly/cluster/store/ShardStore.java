@@ -77,7 +77,7 @@ public final class ShardStore {
         log = new ShardLog(shard, wal, loop, state);
         scrubber = new Scrubber(this::file, jobs, storage.damage());
         fetched = new FetchedPages(shard, loop, storage.segments());
-        cold = new ColdTier(shard, this::file, jobs, scrubber, fetched);
+        cold = new ColdTier(this::file, jobs, scrubber, fetched);
     }
 
     /**

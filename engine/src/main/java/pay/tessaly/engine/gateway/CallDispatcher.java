@@ -51,6 +51,7 @@ public final class CallDispatcher {
     private final Pauses pauses;
     private final LeaseWaiters leaseWaiters;
     private final CallGate gate;
+    private final SwitchWitness switchWitness;
     private final ShardFeed feed;
     private final KeyAges keyAges;
     private final List<SearchCanary> canaries = new ArrayList<>();
@@ -87,6 +88,10 @@ public final class CallDispatcher {
         pauses = new Pauses(loop);
         leaseWaiters = new LeaseWaiters(leader, call -> call.scheduler.enqueue(call));
         gate = new CallGate(leader.gate());
+        switchWitness = new SwitchWitness(
+                leader,
+                feed,
+                id -> !(sagas.apply(id) instanceof Checkout checkout) || checkout.mayCaptureEarly(level.get()));
         briefings = new Briefings(this, leader);
         this.feed = feed;
         this.keyAges = keyAges;
@@ -111,7 +116,9 @@ public final class CallDispatcher {
         } else {
             int attemptsBefore = call.ref().attempt() - 1;
             long delayMs = attemptsBefore == 0 ? 0 : RetrySchedule.pauseMs(attemptsBefore - 1, loop.random());
-            gate.start(addUnused(call), call.ref(), delayMs);
+            InFlightCall unused = addUnused(call);
+            switchWitness.opened(call, unused.scheduler.place());
+            gate.start(unused, call.ref(), delayMs);
         }
     }
 

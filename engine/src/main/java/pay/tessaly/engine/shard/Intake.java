@@ -1,6 +1,6 @@
 package pay.tessaly.engine.shard;
 
-import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.StandbySetting;
@@ -35,8 +35,7 @@ public enum Intake {
 
     /** Whether it waits for the archive's store to record that nothing else does. */
     public boolean awaitsStore(Placement placement) {
-        ArchiveSetting archive = this == CHECKOUTS ? null : ArchiveSetting.of(placement);
-        return archive != null && archive.stage().isSwitchUnrecorded();
+        return this != CHECKOUTS && ArchiveMove.holdsTransfers(placement);
     }
 
     public static Intake of(Shard shard, String sagaKey) {

@@ -115,7 +115,7 @@ public final class ArchiveRestore {
         ArchiveSetting.Stage stage = old.stage().trails() ? ArchiveSetting.Stage.CATCHING_UP : ArchiveSetting.Stage.ON;
         copy.settings.putAll(
                 ArchiveMove.continuing(new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url)));
-        copy.settings.put(StandbySetting.FROM_COPY, old.url().equals(url) ? "" : "yes");
+        copy.settings.put(StandbySetting.FROM_COPY, old.url().equals(url) && !succession.isCopy(cluster) ? "" : "yes");
         copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(old.clusterId(), copy.endMs));
         return copy;
     }

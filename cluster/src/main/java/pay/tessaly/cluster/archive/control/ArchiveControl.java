@@ -55,6 +55,7 @@ public final class ArchiveControl {
     private @Nullable ArchiveSetting lastFoundWell;
     private long wellSinceMs;
     private boolean stepping;
+    private @Nullable StampKeeper stamps;
     private @Nullable CutPlan plan;
     private volatile @Nullable Cutter cutter;
 
@@ -69,6 +70,7 @@ public final class ArchiveControl {
         check = new StoreCheck(first, self, host.archives(), scatterGather);
         scatterGather.offer(survey);
         scatterGather.offer(check);
+        archiver.onSwitchSeen(() -> revise(first.view().newest(), ArchiveMove.SEEN));
     }
 
     /** Must be called before the node starts. */
@@ -88,14 +90,14 @@ public final class ArchiveControl {
             cutter = null;
             return;
         }
-        sweep(uplink);
+        keepHouse(uplink);
         boolean hasCut = cut(uplink);
         Placement read = reactor.view().newest();
         ArchiveSetting setting = ArchiveSetting.of(read);
         if (setting == null || stepping) {
             return;
         }
-        Map<String, String> notes = notesFor(read);
+        Map<String, String> notes = isSwitchSeenNow(uplink, read, setting) ? ArchiveMove.SEEN : notesFor(read);
         if (!notes.isEmpty()) {
             revise(read, notes);
             return;
@@ -114,6 +116,12 @@ public final class ArchiveControl {
             }
             case OFF, ON, TRAILING -> {}
         }
+    }
+
+    /** A store that was replaced may never return, so it is enough that its successor protects the cluster. */
+    private boolean isSwitchSeenNow(Uplink uplink, Placement read, ArchiveSetting setting) {
+        return ArchiveMove.isSwitchUnseen(read)
+                && (setting.stage().protects() || (uplink.hasRecorded(setting) && left.allKnow(read)));
     }
 
     private Map<String, String> notesFor(Placement read) {
@@ -148,11 +156,13 @@ public final class ArchiveControl {
         return current == null ? OptionalLong.empty() : OptionalLong.of(current.ageMs(nowMs));
     }
 
-    private void sweep(Uplink uplink) {
+    private void keepHouse(Uplink uplink) {
         int current = uplink.setting().epoch();
-        if (!sweepers.containsKey(current)) {
+        if (stamps == null || !sweepers.containsKey(current)) {
             sweepers.clear();
+            stamps = new StampKeeper(loop, uplink);
         }
+        stamps.tick();
         for (int epoch = uplink.setting().stage().protects() ? 1 : current; epoch <= current; epoch++) {
             sweepers.computeIfAbsent(
                             epoch,

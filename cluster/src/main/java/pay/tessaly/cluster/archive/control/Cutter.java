@@ -2,6 +2,7 @@ package pay.tessaly.cluster.archive.control;
 
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.placement.LastCut;
 import pay.tessaly.cluster.placement.Placement;
@@ -21,6 +22,7 @@ final class Cutter {
 
     private boolean hasCut;
     private boolean isCutting;
+    private Cutting.@Nullable Taken last;
 
     Cutter(Reactor reactor, Uplink uplink, CutPlan plan) {
         this.reactor = reactor;
@@ -48,9 +50,10 @@ final class Cutter {
         if (!isCutting) {
             isCutting = true;
             long startedMs = reactor.loop().nowMs();
-            new Cutting(reactor, uplink, plan, isStored -> {
+            new Cutting(reactor, uplink, plan, last, taken -> {
                         isCutting = false;
-                        if (isStored) {
+                        last = taken == null ? last : taken;
+                        if (taken != null && taken.isWhole()) {
                             hasCut = true;
                             cutAtMs = startedMs;
                         }

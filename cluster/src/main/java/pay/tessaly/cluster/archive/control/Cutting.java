@@ -1,11 +1,16 @@
 package pay.tessaly.cluster.archive.control;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.archive.upload.Bookmark;
@@ -19,78 +24,125 @@ import pay.tessaly.cluster.statemachine.Reactor;
  * One try at a {@link StoredCut}. It asks every leader for a {@link Bookmark}, and then again in the {@link CutPlan}'s order. Those
  * are ordinary reads, so they are in that order whatever the clocks say, and hold no payment up. A shard that changes its leader
  * or its ids between its two bookmarks spoils the try.
+ *
+ * <p>If a shard is silent, the last cut is extended instead. That shard keeps its place there, as does one whose leader has changed
+ * since, and so must the groups before theirs.
  */
 final class Cutting {
     /** Far less than the {@link Sweeper} keeps a base that no stored cut names. */
     private static final long LIMIT_MS = 30_000;
 
+    /**
+     * @param firsts by shard, the bookmarks that its spans start from
+     * @param isWhole false if it only extends an earlier one
+     */
+    record Taken(StoredCut cut, Map<Integer, Bookmark> firsts, boolean isWhole) {}
+
     private final Reactor reactor;
     private final Uplink uplink;
     private final Placement placement;
     private final Encodable query;
-    private final Iterator<List<Shard>> groups;
-    private final long atMs;
-    private final Consumer<Boolean> then;
+    private final ArrayDeque<List<Shard>> groups;
+    private final @Nullable Taken last;
+
+    private final Consumer<@Nullable Taken> then;
     private final Map<Integer, Bookmark> firsts = new HashMap<>();
     private final Map<Integer, StoredCut.Span> spans = new TreeMap<>();
+    private long atMs;
+    private boolean isWhole = true;
     private int unanswered;
     private boolean over;
 
-    /** @param then is told whether a cut was stored */
-    Cutting(Reactor reactor, Uplink uplink, CutPlan plan, Consumer<Boolean> then) {
+    /** @param then is given the cut, or null if none was stored */
+    Cutting(Reactor reactor, Uplink uplink, CutPlan plan, @Nullable Taken last, Consumer<@Nullable Taken> then) {
+        this.last = last;
         this.reactor = reactor;
         this.uplink = uplink;
         this.then = then;
         placement = reactor.view().newest();
         query = plan.query().apply(placement);
-        groups = plan.order().apply(placement).iterator();
+        groups = new ArrayDeque<>(plan.order().apply(placement));
         atMs = reactor.loop().wallMs();
     }
 
     void start() {
-        reactor.loop().schedule(LIMIT_MS, () -> finish(false));
-        ask(placement.workingShards().stream()
+        reactor.loop().schedule(LIMIT_MS, () -> finish(null));
+        List<Shard> all = placement.workingShards().stream()
                 .filter(shard -> shard.id() != Shard.DIRECTORY_ID)
-                .toList());
+                .toList();
+        ask(all, this::noteFirst, () -> {
+            if (firsts.size() == all.size()) {
+                goOn();
+            } else if (last != null
+                    && List.copyOf(last.cut.placement().splits().all())
+                            .equals(List.copyOf(placement.splits().all()))) {
+                extend(last);
+            } else {
+                finish(null);
+            }
+        });
     }
 
-    private void ask(List<Shard> shards) {
+    private void ask(List<Shard> shards, BiConsumer<Integer, @Nullable Bookmark> note, Runnable next) {
         unanswered = shards.size();
-        shards.forEach(shard ->
-                reactor.router().read(shard.id(), query, Uplink.BEHIND_MS, answer -> take(shard.id(), answer)));
+        if (shards.isEmpty()) {
+            next.run();
+        }
+        shards.forEach(shard -> reactor.router().read(shard.id(), query, Uplink.BEHIND_MS, answer -> {
+            note.accept(shard.id(), answer instanceof Answer.Ok ok ? Bookmark.read(ok.body()) : null);
+            if (--unanswered == 0 && !over) {
+                next.run();
+            }
+        }));
     }
 
-    private void take(int shard, Answer answer) {
-        if (over || !(answer instanceof Answer.Ok ok) || !note(shard, Bookmark.read(ok.body()))) {
-            finish(false);
-        } else if (--unanswered == 0) {
-            goOn();
+    private void noteFirst(int shard, @Nullable Bookmark bookmark) {
+        if (bookmark != null && bookmark.epoch() == uplink.setting().epoch()) {
+            firsts.put(shard, bookmark);
         }
     }
 
-    private boolean note(int shard, Bookmark bookmark) {
-        Bookmark first = firsts.putIfAbsent(shard, bookmark);
-        if (first == null) {
-            return bookmark.epoch() == uplink.setting().epoch();
+    private void noteSecond(int shard, @Nullable Bookmark bookmark) {
+        Bookmark first = requireNonNull(firsts.get(shard));
+        if (bookmark != null && first.leadsTo(bookmark)) {
+            spans.put(shard, new StoredCut.Span(first.base(), first.entry(), bookmark.entry()));
+        } else {
+            finish(null);
         }
-        spans.put(shard, new StoredCut.Span(first.base(), first.entry(), bookmark.entry()));
-        return first.leadsTo(bookmark);
+    }
+
+    private void extend(Taken earlier) {
+        Predicate<Shard> goesOn = shard -> firsts.containsKey(shard.id())
+                && requireNonNull(earlier.firsts.get(shard.id())).leadsTo(firsts.get(shard.id()));
+        List<List<Shard>> all = List.copyOf(groups);
+        groups.clear();
+        for (List<Shard> group : all) {
+            if (!group.stream().allMatch(goesOn)) {
+                groups.clear();
+            }
+            groups.add(group.stream().filter(goesOn).toList());
+        }
+        isWhole = false;
+        atMs = earlier.cut.atMs();
+        firsts.putAll(earlier.firsts);
+        earlier.cut.spans().forEach(span -> spans.put(span.base().shard(), span));
+        goOn();
     }
 
     private void goOn() {
-        if (groups.hasNext()) {
-            ask(groups.next());
+        if (!groups.isEmpty()) {
+            ask(groups.remove(), this::noteSecond, this::goOn);
         } else {
             var cut = new StoredCut(atMs, placement, List.copyOf(spans.values()));
             uplink.calls(reactor.loop(), () -> !over)
-                    .put(cut.nameIn(uplink.epoch()), cut.toBytes(), () -> finish(true));
+                    .put(cut.nameIn(uplink.epoch()), cut.toBytes(), () -> finish(new Taken(cut, firsts, isWhole)));
         }
     }
 
-    private void finish(boolean isStored) {
+    private void finish(@Nullable Taken taken) {
         if (!over) {
             over = true;
-            then.accept(isStored);
+            then.accept(taken);
         }
     }
 }

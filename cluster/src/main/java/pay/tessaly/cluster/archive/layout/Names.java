@@ -11,10 +11,12 @@ import java.util.stream.Stream;
  *
  * <pre>
  * CLUSTER/opened                               {@link Mark}: shows a node that it has the right store
+ * CLUSTER/stamp                                text: the store's stamp of that mark, as the cluster saw it
  * CLUSTER/sealed                               {@link Mark}: the cluster was replaced
  * CLUSTER/successor                            {@link Mark}: the cluster that was promoted in its place
  * CLUSTER/predecessor                          {@link Mark}: the cluster that it was restored from
  * CLUSTER/history/SHARD/FROM-TO                {@link Segment}
+ * CLUSTER/spare/SHARD/FROM-TO                  the second copy of a segment that is evicted, here or in another store
  * CLUSTER/epochs/EPOCH/placement/VERSION       {@link StoredPlacement}
  * CLUSTER/epochs/EPOCH/base/SHARD/ENTRY-N-RUN  {@link Base}
  * CLUSTER/epochs/EPOCH/log/RUN/PAGE/N          {@link LogObject}
@@ -49,7 +51,7 @@ public record Names(long clusterId) {
                 .toList();
     }
 
-    static String digits(long number) {
+    public static String digits(long number) {
         return HEX.toHexDigits(number);
     }
 
@@ -59,6 +61,10 @@ public record Names(long clusterId) {
 
     public String opened() {
         return root() + "/opened";
+    }
+
+    public String stamp() {
+        return root() + "/stamp";
     }
 
     public String sealed() {
@@ -89,6 +95,10 @@ public record Names(long clusterId) {
 
     public String history(int shard) {
         return root() + "/history/" + shard;
+    }
+
+    public String spares(int shard) {
+        return root() + "/spare/" + shard;
     }
 
     public String epochs() {

@@ -1,6 +1,9 @@
 package pay.tessaly.cluster.archive.layout;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -48,6 +51,14 @@ public record Segment(long from, byte[] records) implements Encodable {
     /** The position that the segment from here must reach. */
     public static long limit(long from, int segmentBytes) {
         return (from / segmentBytes + 1) * segmentBytes;
+    }
+
+    /** Reads the second copy if the first is missing or can't be read. If there is no second, the outcome is the first's. */
+    public static <T> CompletableFuture<Optional<T>> eitherCopy(
+            CompletableFuture<Optional<T>> first, Supplier<CompletableFuture<Optional<T>>> second) {
+        return first.exceptionally(_ -> Optional.empty())
+                .thenCompose(found -> found.isPresent() ? first : second.get())
+                .thenCompose(found -> found.isPresent() ? CompletableFuture.completedFuture(found) : first);
     }
 
     /** A restored cluster's first segment has no records. It stands for its {@link Names#predecessor}'s, as far as its name says. */

@@ -19,7 +19,7 @@ import pay.tessaly.cluster.store.ShardStore;
  * <ol>
  *   <li>It notes how far the history goes, and what the state machine can spare of that.
  *   <li>It lets the commands commit that were decided by then, and has a checkpoint taken. They may have brought nothing, and are now never replayed.
- *   <li>It reads each old segment back from the store, compares it, makes its outline, and frees its space.
+ *   <li>It stores a second copy of each old segment, reads both back, makes its outline, and frees its space.
  * </ol>
  */
 public final class Evictor {

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.StandbySetting;
@@ -61,6 +62,9 @@ public final class ArchiveGate implements Gate {
     private Stage stage = Stage.OFF;
     private boolean isShut;
     private boolean standsBy;
+    private int losses;
+    private boolean holdsTransfers;
+    private long unseenSinceMs = Long.MAX_VALUE;
     private boolean hasCurrentSettings;
     private boolean ended;
 
@@ -118,9 +122,11 @@ public final class ArchiveGate implements Gate {
 
     private void follow(@Nullable Uplink now) {
         boolean isNewEpoch = now != uplink;
-        if (isNewEpoch) {
+        int lossesNow = now == null ? 0 : now.losses();
+        if (isNewEpoch || lossesNow != losses) {
             stopUploading();
             uplink = now;
+            losses = lossesNow;
         }
         Stage next = now == null ? Stage.OFF : now.setting().stage();
         // A child that is new has no work, and a restore leaves it out.
@@ -131,15 +137,20 @@ public final class ArchiveGate implements Gate {
             Term term = new Term(reactor, shard, store, machine, this::ifLeading, () -> !ended, this::count);
             uploader = isDirectory() ? new PlacementUploader(now, term) : new ShardUploader(now, term);
         }
+        holdsTransfers = next.isSwitchUnrecorded()
+                || ArchiveMove.holdsTransfers(reactor.view().newest());
+        unseenSinceMs = next == Stage.OPENING || next.isComplete() || isNewEpoch || !isLossUnseen()
+                ? Long.MAX_VALUE
+                : Math.min(unseenSinceMs, loop.wallMs());
         if (next != stage || isNewEpoch) {
             stage = next;
             isShut = next.waits() && !(isDirectory() && next.trails());
             shutAt = applied;
             release();
-            while (!next.isSwitchUnrecorded() && !awaitingRecord.isEmpty()) {
-                Runnable task = awaitingRecord.remove();
-                ifLeading(() -> whenRecorded(task));
-            }
+        }
+        while (!holdsTransfers && !awaitingRecord.isEmpty()) {
+            Runnable task = awaitingRecord.remove();
+            ifLeading(() -> whenRecorded(task));
         }
     }
 
@@ -224,12 +235,27 @@ public final class ArchiveGate implements Gate {
     @Override
     public void whenRecorded(Runnable task) {
         whenArchived(() -> {
-            if (stage.isSwitchUnrecorded()) {
+            if (holdsTransfers) {
                 awaitingRecord.add(task);
             } else {
                 task.run();
             }
         });
+    }
+
+    @Override
+    public boolean isLossUnseen() {
+        return ArchiveMove.isSwitchUnseen(reactor.view().newest());
+    }
+
+    @Override
+    public long unseenSinceMs() {
+        return unseenSinceMs;
+    }
+
+    @Override
+    public void noteSeen() {
+        archiver.noteSwitchSeen();
     }
 
     @Override

@@ -16,15 +16,32 @@ public final class Archiver {
     private final Reactor first;
     private volatile Known known = new Known(null, null);
 
+    private Runnable onSwitchSeen = () -> {};
+
     public Archiver(Host host, Reactor first) {
         this.host = host;
         this.first = first;
+    }
+
+    /** Must be called before the node starts. The listener runs on the first reactor, once a settlement feed shows that payments have stopped waiting. */
+    public void onSwitchSeen(Runnable listener) {
+        onSwitchSeen = listener;
+    }
+
+    void noteSwitchSeen() {
+        first.loop().execute(onSwitchSeen);
     }
 
     /** Null if the cluster has no archive. */
     public @Nullable Uplink uplink(Loop caller) {
         Known last = known;
         return !first.view().hasPlacement() || last.placement == first.view().newest() ? last.uplink : follow(caller);
+    }
+
+    /** Whether current settings show a split's child that has had no work, and so has nothing in the archive. */
+    public boolean isNewChild(int shard, long nowMs) {
+        return first.view().settings().isValid(nowMs)
+                && first.view().newest().splits().isNew(shard);
     }
 
     private synchronized @Nullable Uplink follow(Loop caller) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.archive.layout.Segment;
@@ -23,17 +24,22 @@ final class HistoryScrub {
     private final Uplink uplink;
     private final Term term;
     private final StoreCalls calls;
+    private final String folder;
     private final Loop loop;
     private final ArrayDeque<Segment.Name> gaps = new ArrayDeque<>();
     private final SequencedSet<Segment.Name> unread = new LinkedHashSet<>();
     private List<Segment.Name> lost = List.of();
     private List<Segment.Name> lostInRound = new ArrayList<>();
+    private Function<Segment.Name, String> objects;
     private long dueMs;
 
     /** It starts anywhere, so that leaders which change often don't all read the same few. */
     private long turn;
 
-    HistoryScrub(Uplink uplink, Term term, StoreCalls calls) {
+    /** @param folder of the segments, or of their second copies */
+    HistoryScrub(Uplink uplink, Term term, StoreCalls calls, String folder) {
+        this.folder = folder;
+        objects = name -> name.under(folder);
         this.uplink = uplink;
         this.term = term;
         this.calls = calls;
@@ -46,9 +52,10 @@ final class HistoryScrub {
     void tick(long storedUpTo) {
         if (loop.nowMs() >= dueMs) {
             dueMs = Long.MAX_VALUE;
-            calls.list(
-                    uplink.names().history(term.shard()),
-                    listing -> begin(Segment.Name.allIn(listing, term.shard()), storedUpTo));
+            StoredHistory.list(calls, uplink.names(), folder, term.shard(), stored -> {
+                objects = stored::objectOf;
+                begin(stored.segments(), storedUpTo);
+            });
         }
     }
 
@@ -80,8 +87,8 @@ final class HistoryScrub {
             term.guard().execute(() -> mend(gaps.remove()));
         } else if (!unread.isEmpty()) {
             Segment.Name name = unread.removeFirst();
-            calls.isIntact(name.in(uplink.names()), isIntact -> {
-                if (!isIntact) {
+            calls.getIfIntact(objects.apply(name), found -> {
+                if (found.isEmpty()) {
                     gaps.add(name);
                 }
                 goOn();
@@ -102,8 +109,8 @@ final class HistoryScrub {
                                 return;
                             }
                             Segment segment = new Segment(gap.from(), records);
-                            String name = segment.name(term.shard()).in(uplink.names());
-                            LOG.warn("the archive's store has lost or damaged {}, so it is written again", name);
+                            String name = objects.apply(segment.name(term.shard()));
+                            LOG.warn("{} is missing from its store or damaged, so it is written", name);
                             noteGap(segment.to(), gap.to());
                             calls.put(name, segment.toBytes(), this::goOn);
                         });
@@ -113,7 +120,7 @@ final class HistoryScrub {
     String fault() {
         return lost.isEmpty()
                 ? ""
-                : "the store has lost or damaged " + lost.getFirst().in(uplink.names())
+                : "the store has lost or damaged " + objects.apply(lost.getFirst())
                         + ", which the shard's leader can't write again; no restore works until it is put back";
     }
 }

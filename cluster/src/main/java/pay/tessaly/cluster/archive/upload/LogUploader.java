@@ -95,6 +95,10 @@ final class LogUploader {
         return new LogObject.Name(run, nextNumber);
     }
 
+    LogObject.Name firstUnstored() {
+        return new LogObject.Name(run, nextNumber - uploads.size());
+    }
+
     boolean isFull() {
         return heldBytes.get() >= maxHeldBytes;
     }
@@ -150,8 +154,7 @@ final class LogUploader {
 
     /** Notes apart from the log what counts as stored. A restore could otherwise take the loss of the last objects for the log's end. */
     void renewHead() {
-        var head =
-                new LogObject(loop.wallMs(), nextNumber - uploads.size(), placement.get(), countedSoFar(), List.of());
+        var head = new LogObject(loop.wallMs(), firstUnstored().number(), placement.get(), countedSoFar(), List.of());
         if (!isWritingHead
                 && (head.placement() != placementInHead || !head.counted().equals(countedInHead))) {
             isWritingHead = true;

@@ -11,6 +11,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
@@ -76,6 +77,8 @@ public final class ShardUploader implements Uploader {
     private long archived = NOTHING;
     private long nextBaseMs;
     private boolean busy;
+    private @Nullable HistoryScrub spareScrub;
+    private Tiering.@Nullable Store spares;
     private String unreadable = "";
 
     ShardUploader(Uplink uplink, Term term) {
@@ -85,7 +88,7 @@ public final class ShardUploader implements Uploader {
         shard = term.shard();
         raftTerm = term.store().log().applied().term();
         calls = uplink.calls(loop, term.isOn());
-        scrub = new HistoryScrub(uplink, term, calls);
+        scrub = new HistoryScrub(uplink, term, calls, uplink.names().history(shard));
         segments = new SegmentUploads(
                 uplink,
                 calls,
@@ -110,6 +113,7 @@ public final class ShardUploader implements Uploader {
         long historyEnd = historyEnd();
         if (archived != NOTHING && segmentsEnd <= historyEnd) {
             scrub.tick(segments.storedUpTo(segmentsEnd));
+            scrubSpares();
         }
         if (segmentsEnd == UNKNOWN) {
             if (isPlaced()) {
@@ -124,6 +128,23 @@ public final class ShardUploader implements Uploader {
         } else if (isBaseDue()) {
             busy = true;
             uploadBase();
+        }
+    }
+
+    /** This also makes the second copies of what was evicted under another archive, or by release 0.5. */
+    private void scrubSpares() {
+        long evictedUpTo = term.store().cold().end();
+        Tiering.Store store = evictedUpTo == ShardFiles.START
+                ? null
+                : Tiering.spareStore(term.reactor().view().newest());
+        if (store != null && !store.equals(spares)) {
+            spares = store;
+            StoreCalls there =
+                    uplink.callsTo(store.url(), loop, () -> term.isOn().getAsBoolean() && store.equals(spares));
+            spareScrub = new HistoryScrub(uplink, term, there, uplink.names().spares(shard));
+        }
+        if (spareScrub != null) {
+            spareScrub.tick(evictedUpTo);
         }
     }
 

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.archive.upload;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,6 +22,9 @@ public final class StoreCalls {
     private static final long FIRST_PATIENCE_MS = 100;
     private static final long MAX_PATIENCE_MS = 10_000;
     private static final int PATIENCE_GROWTH = 4;
+    private static final long LASTING_MS = 5000;
+    private static final int MAX_FAILED_READS = 5;
+    private static final int MAX_READS = 30;
 
     /** A large object is given as much longer as it takes at 4 MB a second. */
     private static final int BYTES_PER_MS = 4000;
@@ -30,21 +34,16 @@ public final class StoreCalls {
     private final BooleanSupplier wanted;
     private final Lease lease;
     private final SpareCopy spare;
-    private final Consumer<String> onFailure;
+    private final CallFailures failures;
 
     StoreCalls(
-            Loop loop,
-            ObjectStore store,
-            BooleanSupplier wanted,
-            Lease lease,
-            SpareCopy spare,
-            Consumer<String> onFailure) {
+            Loop loop, ObjectStore store, BooleanSupplier wanted, Lease lease, SpareCopy spare, CallFailures failures) {
         this.spare = spare;
         this.loop = loop;
         this.store = store;
         this.wanted = wanted;
         this.lease = lease;
-        this.onFailure = onFailure;
+        this.failures = failures;
     }
 
     public void put(String name, byte[] content, Runnable then) {
@@ -60,21 +59,30 @@ public final class StoreCalls {
         new Call<>(() -> store.get(name), 0, then).send();
     }
 
-    /** False if it is missing or damaged. */
-    void isIntact(String name, Consumer<Boolean> then) {
-        new Call<>(
-                        () -> store.get(name).thenApply(Optional::isPresent).exceptionally(StoreCalls::falseIfDamaged),
+    public void stamp(String name, Consumer<String> then) {
+        new Call<>(() -> store.stamp(name), 0, then).send();
+    }
+
+    /** Empty if it is missing or damaged, or can't be read although the store answers other calls. */
+    void getIfIntact(String name, Consumer<Optional<byte[]>> then) {
+        AtomicInteger reads = new AtomicInteger();
+        AtomicInteger failed = new AtomicInteger();
+        new Call<Optional<byte[]>>(
+                        () -> reads.incrementAndGet() > MAX_READS
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : store.get(name)
+                                        .exceptionally(failure -> emptyIfSpoiled(failure, failed.incrementAndGet())),
                         0,
                         then)
                 .send();
     }
 
-    private static boolean falseIfDamaged(Throwable failure) {
+    private static Optional<byte[]> emptyIfSpoiled(Throwable failure, int failedReads) {
         StoreException known = StoreException.behind(failure);
-        if (known.kind() != StoreException.Kind.DAMAGED) {
+        if (known.kind() != StoreException.Kind.DAMAGED && failedReads < MAX_FAILED_READS) {
             throw known;
         }
-        return false;
+        return Optional.empty();
     }
 
     public void list(String folder, Consumer<List<String>> then) {
@@ -106,6 +114,7 @@ public final class StoreCalls {
         private long patienceMs = FIRST_PATIENCE_MS;
         private int sends;
         private int unanswered;
+        private boolean keepsFailing;
 
         Call(Supplier<CompletableFuture<T>> request, int bytes, Consumer<T> then) {
             this.request = request;
@@ -116,6 +125,7 @@ public final class StoreCalls {
 
         void send() {
             if (request == null || !wanted.getAsBoolean()) {
+                endFailing();
                 return;
             }
             int number = ++sends;
@@ -138,11 +148,25 @@ public final class StoreCalls {
                         }
                     }));
             ObjectStore.then(sent, loop, this::succeed, failure -> {
-                onFailure.accept(String.valueOf(failure.getMessage()));
+                noteFailure(String.valueOf(failure.getMessage()));
                 repeatAfter(Backoff.pauseMs(loop.nowMs() - startedMs, loop.random()), number);
             });
             repeatAfter(patienceMs + transferMs, number);
             patienceMs = Math.min(MAX_PATIENCE_MS, patienceMs * PATIENCE_GROWTH);
+        }
+
+        private void noteFailure(String why) {
+            failures.note(why);
+            if (request != null && wanted.getAsBoolean() && loop.nowMs() - startedMs >= LASTING_MS) {
+                keepsFailing = true;
+                failures.noteLasting(this, why);
+            }
+        }
+
+        private void endFailing() {
+            if (keepsFailing) {
+                failures.noteOver(this);
+            }
         }
 
         private void repeatAfter(long delayMs, int number) {
@@ -157,6 +181,7 @@ public final class StoreCalls {
         private void succeed(T result) {
             if (request != null && wanted.getAsBoolean() && lease.isValid(loop.nowMs())) {
                 request = null;
+                endFailing();
                 then.accept(result);
             }
         }

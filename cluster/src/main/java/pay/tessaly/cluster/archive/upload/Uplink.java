@@ -4,9 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
@@ -20,9 +24,9 @@ public final class Uplink {
     /** A shard that has waited this long for the store takes no new work. */
     public static final long BEHIND_MS = 2000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
     private static final String HEALTH_CHECK = "archive";
     private static final long TICK_MS = 250;
-    private static final long FAILURE_SHOWN_MS = 10_000;
 
     /**
      * How far the archive is with a shard that this node leads.
@@ -34,8 +38,6 @@ public final class Uplink {
      */
     public record Progress(int shard, boolean hasBase, boolean isCovered, long lagMs, long historyLeft, long evicted) {}
 
-    private record Failure(String why, long atMs) {}
-
     final Executor worker;
     final Lease lease;
     final LogUploader log;
@@ -45,27 +47,32 @@ public final class Uplink {
     final Map<Integer, String> faults = new ConcurrentHashMap<>();
 
     private final Reactor first;
-    private final ObjectStore store;
+    private final Function<String, ObjectStore> stores;
     private final Names names;
     private final Names.Epoch epoch;
     private final String probe;
+    private final CallFailures failures;
+    private final LogWatch watch;
+    private final AtomicInteger losses = new AtomicInteger();
     private final SpareCopy spare = new SpareCopy();
     private volatile ArchiveSetting setting;
     private volatile @Nullable ArchiveSetting recorded;
-    private volatile @Nullable Failure lastFailure;
+
     private volatile boolean closed;
 
     Uplink(Host host, Reactor first, ArchiveSetting setting, long run) {
         this.first = first;
         this.setting = setting;
-        store = host.archives().apply(setting.url());
+        failures = new CallFailures(first.loop()::nowMs);
+        stores = host.archives();
         worker = host.workers().get();
         names = new Names(setting.clusterId());
         epoch = names.epoch(setting.epoch());
         probe = names.probe(run);
-        lease = new Lease(first.loop(), store, names, setting.url(), this::noteFailure);
+        lease = new Lease(first.loop(), stores.apply(setting.url()), names, setting.url(), failures::note);
         log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting, run);
         placements = new PlacementWatch(calls(first.loop(), () -> true), epoch);
+        watch = new LogWatch(first.loop(), calls(first.loop(), () -> true), epoch, this::noteLoss);
     }
 
     void start() {
@@ -79,6 +86,7 @@ public final class Uplink {
         }
         lease.tick();
         log.probeIfIdle(probe);
+        watch.tick(log.firstUnstored());
         if (setting.stage().waits()) {
             log.renewHead();
         }
@@ -91,6 +99,19 @@ public final class Uplink {
             first.view().health().fail(HEALTH_CHECK, problem);
         }
         first.loop().schedule(TICK_MS, this::tick);
+    }
+
+    private void noteLoss(String object) {
+        if (!progress.isEmpty()) {
+            LOG.warn("the archive's store has lost {}, so this node's leaders store their shards anew", object);
+        }
+        stores.apply(setting.url()).startAfresh();
+        losses.incrementAndGet();
+    }
+
+    /** It rises whenever the store is found to have lost a part of this node's log. */
+    int losses() {
+        return losses.get();
     }
 
     void follow(ArchiveSetting later) {
@@ -115,11 +136,11 @@ public final class Uplink {
 
     /** Calls from one loop, which end when they are no longer wanted or the archive is turned off. */
     public StoreCalls calls(Loop loop, BooleanSupplier wanted) {
-        return new StoreCalls(loop, store, () -> !closed && wanted.getAsBoolean(), lease, spare, this::noteFailure);
+        return callsTo(setting.url(), loop, wanted);
     }
 
-    private void noteFailure(String why) {
-        lastFailure = new Failure(why, first.loop().nowMs());
+    StoreCalls callsTo(String url, Loop loop, BooleanSupplier wanted) {
+        return new StoreCalls(loop, stores.apply(url), () -> !closed && wanted.getAsBoolean(), lease, spare, failures);
     }
 
     boolean isStuck(long nowMs) {
@@ -128,19 +149,13 @@ public final class Uplink {
 
     /** Why this node can't write to the store just now, or empty. */
     public String problem(long nowMs) {
-        if (isStuck(nowMs)) {
-            Failure last = lastFailure;
-            return last != null && nowMs - last.atMs < FAILURE_SHOWN_MS
-                    ? last.why
-                    : "the archive's store is slow, or doesn't answer";
-        }
-        return "";
+        return isStuck(nowMs) ? failures.recent().orElse("the archive's store is slow, or doesn't answer") : "";
     }
 
-    /** Its {@link #problem}, or else what the store lacks of a shard that this node leads. */
+    /** Its {@link #problem}, a call that keeps failing, or what the store lacks of a shard that this node leads. */
     public String complaint(long nowMs) {
         return Stream.concat(
-                        Stream.of(problem(nowMs)),
+                        Stream.of(problem(nowMs), failures.lasting()),
                         progress.keySet().stream().map(shard -> faults.getOrDefault(shard, "")))
                 .filter(text -> !text.isEmpty())
                 .findFirst()

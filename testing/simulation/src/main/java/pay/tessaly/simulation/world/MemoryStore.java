@@ -1,11 +1,16 @@
 package pay.tessaly.simulation.world;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -43,6 +48,8 @@ public final class MemoryStore {
     private boolean ignoresConditions;
     private long rangesRead;
     private boolean rangesHang;
+    private int copies;
+    private final Set<byte[]> unreadable = Collections.newSetFromMap(new IdentityHashMap<>());
 
     public MemoryStore(Timeline time) {
         this.time = time;
@@ -51,6 +58,13 @@ public final class MemoryStore {
     /** As stored, and so encrypted. A test may change them. */
     public NavigableMap<String, byte[]> objects() {
         return objects;
+    }
+
+    /** Another store takes its address, into which these objects were copied one by one. */
+    public void replaceByCopyOf(Map<String, byte[]> copied) {
+        objects.clear();
+        objects.putAll(copied);
+        copies++;
     }
 
     /** How many ranges have been asked for, which only readers of evicted history do. */
@@ -85,6 +99,11 @@ public final class MemoryStore {
     public Runnable refuseWrites(Predicate<String> names) {
         unwritable = names;
         return () -> unwritable = _ -> false;
+    }
+
+    /** As over a bad sector. */
+    public void failReadsUntilWritten(String name) {
+        unreadable.add(requireNonNull(objects.get(name)));
     }
 
     /** From now on it overwrites what it is told not to, as some stores do. */
@@ -141,6 +160,10 @@ public final class MemoryStore {
 
             @Override
             public CompletableFuture<Optional<byte[]>> get(String name) {
+                if (unreadable.contains(objects.get(name))) {
+                    return CompletableFuture.failedFuture(
+                            new StoreException(StoreException.Kind.UNAVAILABLE, "the store answered 500"));
+                }
                 if (showsPage) {
                     return call(client, "gets", () -> Optional.of("<html>Back soon</html>".getBytes(UTF_8)));
                 }
@@ -165,6 +188,11 @@ public final class MemoryStore {
                         client,
                         "listings",
                         () -> unlisted.test(folder) ? List.of() : namesIn(folder.isEmpty() ? "" : folder + '/', after));
+            }
+
+            @Override
+            public CompletableFuture<String> stamp(String name) {
+                return call(client, "listings", () -> objects.containsKey(name) ? "copy " + copies : "");
             }
 
             @Override

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.script.Candidacies;
+import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryStore;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 
@@ -40,7 +44,11 @@ abstract class ArchivedShop {
 
     /** The store loses the first segment of the checkout shard, or damages it. */
     void spoilOldHistory(boolean isLost) {
-        store.objects().compute(objectsIn("/history/1/").getFirst(), (_, _) -> isLost ? null : new byte[100]);
+        spoilOldest("/history/1/", isLost);
+    }
+
+    void spoilOldest(String folder, boolean isLost) {
+        store.objects().compute(objectsIn(folder).getFirst(), (_, _) -> isLost ? null : new byte[100]);
     }
 
     Reply replaceBy(String url, boolean waits) {
@@ -64,6 +72,37 @@ abstract class ArchivedShop {
         assertThat(status().path("state").asString()).as("%s", status()).isEqualTo(state);
     }
 
+    Machine leaderOfCheckouts() {
+        return world.machines().stream()
+                .filter(machine -> machine.leads(1))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    static Wires.Censor onlyCheckoutsReach(Machine stale) {
+        return (_, to, packet) -> Censor.without(
+                packet, message -> to == stale && (message.type() != Message.Type.PEER || message.target() != 1));
+    }
+
+    void makeItLeadAgain(Machine stale) {
+        world.wires()
+                .censorWith((from, to, packet) -> Censor.without(
+                        onlyCheckoutsReach(stale).cut(from, to, packet),
+                        message -> message.type() == Message.Type.PEER
+                                && Candidacies.isAgainst(
+                                        stale, from, to, world.shape().replicas(), message)));
+        time.passUntil(() -> world.machines().stream().anyMatch(machine -> machine.leads(1)), 60_000);
+        world.machines().stream()
+                .filter(machine -> machine != stale && machine.leads(1))
+                .forEach(Machine::kill);
+        assertThat(time.passUntil(() -> stale.leads(1), 60_000)).as("%s", world).isTrue();
+    }
+
+    void orderAt(Machine machine, String id) {
+        world.client().call(machine, "PUT", "/v1/checkouts/" + id, """
+    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""", _ -> {});
+    }
+
     void restartAll() {
         world.machines().forEach(Machine::kill);
         world.machines().forEach(Machine::start);
@@ -71,8 +110,12 @@ abstract class ArchivedShop {
 
     /** The first answer, even if a client would try again. */
     Reply once(String method, String path) {
+        return once(method, path, "");
+    }
+
+    Reply once(String method, String path, String body) {
         List<Reply> replies = new ArrayList<>();
-        world.client().call(method, path, "", replies::add);
+        world.client().call(method, path, body, replies::add);
         time.passUntil(() -> !replies.isEmpty(), 60_000);
         return replies.getFirst();
     }

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -32,8 +33,25 @@ class CopiedArchiveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "take-over-from-copy-leaves-old-nodes-paying", withExceptions = AssertionError.class)
     void norIsOneAtTheSameAddress() {
+        Shop shop = new Shop();
+        World world = shop.world;
+        Enabling.atOnce(world);
+        shop.sell("c", "a");
+        var copy = Map.copyOf(world.store().objects());
+        shop.order("held", Shop.MANUAL, "a");
+        world.machines().forEach(Machine::destroy);
+        world.time().passMs(5000);
+        world.store().replaceByCopyOf(copy);
+
+        var operator = new ArchiveOperator(world);
+        operator.start(operator.takeOver(() -> {}), 3);
+        assertThat(operator.tryToPromote().text("code")).isEqualTo("may_be_copy");
+    }
+
+    @Test
+    @ExpectedToFail(value = "take-over-from-copy-leaves-old-nodes-paying", withExceptions = AssertionError.class)
+    void norIsASnapshotOfItsVolume() {
         Shop shop = new Shop();
         World world = shop.world;
         Enabling.atOnce(world);

@@ -58,6 +58,7 @@ class ReplacedArchiveTest extends ArchivedShop {
     void itSaysWhyEvictedHistoryKeepsItFromComingOn() {
         Enabling.atOnce(world).keepNothingLocal();
         time.passMs(40_000);
+        spoilOldest("/spare/1/", false);
         spoilOldHistory(false);
         replaceBy(MemoryStore.URL, true);
         time.passMs(20_000);

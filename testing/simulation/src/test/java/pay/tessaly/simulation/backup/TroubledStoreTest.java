@@ -22,13 +22,13 @@ import pay.tessaly.cluster.archive.upload.StoreCalls;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.objects.ArchiveKey;
 import pay.tessaly.cluster.objects.EncryptedStore;
+import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.restore.BlockingStore;
 import pay.tessaly.cluster.restore.Succession;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.simulation.restore.ArchiveOperator;
-import pay.tessaly.simulation.script.Candidacies;
 import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.store.LostOrders;
@@ -36,7 +36,6 @@ import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
-import pay.tessaly.simulation.world.Wires;
 
 /** A store that is down, slow, shared or wrong costs time, and never an answer or the cluster. */
 class TroubledStoreTest extends ArchivedShop {
@@ -150,26 +149,41 @@ class TroubledStoreTest extends ArchivedShop {
         assertRestoresAll();
     }
 
-    @Test
-    void orIsReportedIfItWasEvicted() {
-        loseEvictedHistory();
-        assertThat(status().path("problems").toString()).contains("the store has lost or damaged");
-    }
-
-    @Test
-    @ExpectedToFail("evicted-history-has-one-copy")
-    void anEvictedOrderOutlivesTheLossOfOneObject() {
-        loseEvictedHistory();
-        assertThat(once("GET", "/v1/checkouts/c0").status()).isEqualTo(200);
-    }
-
-    private void loseEvictedHistory() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soIsHistoryFromBeforeTwoTakeOvers(boolean isLost) {
         sell(150);
-        Enabling.atOnce(world).keepNothingLocal();
-        time.passMs(40_000);
-        spoilOldHistory(true);
-        restartAll();
+        time.passMs(2000);
+        String oldest = objectsIn("/history/1/").getFirst();
+        assertRestoresAll();
+        assertRestoresAll();
+        store.objects().compute(oldest, (_, _) -> isLost ? null : new byte[100]);
         time.passMs(6 * MINUTE_MS);
+
+        assertThat(new ArchiveOperator(world).drill().copy().source().isComplete())
+                .isTrue();
+    }
+
+    @Test
+    void andHistoryThatGivesReadErrors() {
+        sell(150);
+        time.passMs(2000);
+        store.failReadsUntilWritten(objectsIn("/history/1/").getFirst());
+        time.passMs(6 * MINUTE_MS);
+
+        assertRestoresAll();
+    }
+
+    @Test
+    void uploadsThatKeepFailingAreReportedThoughTheLogGoesOn() {
+        Runnable mend = store.refuseWrites(name -> name.contains("/history/"));
+        sell(150);
+        time.passMs(10_000);
+        assertThat(status().required("problems").toString()).contains("the store is full");
+
+        mend.run();
+        time.passMs(5000);
+        assertThat(status().required("problems")).isEmpty();
     }
 
     @Test
@@ -202,18 +216,6 @@ class TroubledStoreTest extends ArchivedShop {
     }
 
     @Test
-    @ExpectedToFail("store-that-missed-the-switch-looks-complete")
-    void aStoreThatMissedTheSwitchDoesNotPassForComplete() {
-        Runnable mend = store.cutOff(_ -> true);
-        trail("open");
-        shop.call("PUT", "/v1/sellers/a/payout-holds/h", "{\"reason\": \"a check\"}");
-        world.machines().forEach(Machine::destroy);
-        mend.run();
-        operator.start(operator.takeOver(() -> {}), 3);
-        assertThat(operator.tryToPromote().text("stage")).isNotEqualTo("live");
-    }
-
-    @Test
     void aSplitLeavesEachEvictedSaleWaitingInOneShard() {
         world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? Shop.DOWN : null);
         sell(150);
@@ -229,6 +231,19 @@ class TroubledStoreTest extends ArchivedShop {
                         .asLong())
                 .isEqualTo(waiting)
                 .isGreaterThanOrEqualTo(150);
+    }
+
+    @Test
+    void aShardSplitsWhileATrailingStoreIsDown() {
+        trail("trailing");
+        store.cutOff(_ -> true);
+        shop.call("PUT", "/v1/cluster/checkout-shards", "{\"count\": 2}");
+        time.passMs(MINUTE_MS);
+
+        assertThat(world.placement().orElseThrow().splits().all())
+                .extracting(Split::stage)
+                .containsExactly(Split.Stage.OWNING);
+        sell(10);
     }
 
     @Test
@@ -273,9 +288,7 @@ class TroubledStoreTest extends ArchivedShop {
         store.refuseWrites(name -> name.startsWith(next));
         Machine stale = leaderOfCheckouts();
 
-        Wires.Censor onlyItsShard = (_, to, packet) -> Censor.without(
-                packet, message -> to == stale && (message.type() != Message.Type.PEER || message.target() != 1));
-        world.wires().censorWith(onlyItsShard);
+        world.wires().censorWith(onlyCheckoutsReach(stale));
         time.passMs(30_000);
         Machine leader = leaderOfCheckouts();
         assertThat(leader).isNotSameAs(stale);
@@ -284,34 +297,12 @@ class TroubledStoreTest extends ArchivedShop {
         orderAt(leader, "unarchived");
         time.passMs(5000);
         assertThat(shop.made(OperationType.CAPTURE)).hasSize(2);
-        world.wires()
-                .censorWith((from, to, packet) -> Censor.without(
-                        onlyItsShard.cut(from, to, packet),
-                        message -> message.type() == Message.Type.PEER
-                                && Candidacies.isAgainst(
-                                        stale, from, to, world.shape().replicas(), message)));
-        time.passUntil(() -> world.machines().stream().anyMatch(machine -> machine.leads(1)), 60_000);
-        world.machines().stream()
-                .filter(machine -> machine != stale && machine.leads(1))
-                .forEach(Machine::kill);
-        assertThat(time.passUntil(() -> stale.leads(1), 60_000)).as("%s", world).isTrue();
+        makeItLeadAgain(stale);
         time.passMs(3000);
         world.machines().forEach(Machine::destroy);
         world.wires().censorWith((_, _, packet) -> packet);
         operator.start(operator.takeOver(() -> {}), 3);
         assertThat(shop.payable("a")).isEqualTo(1000);
-    }
-
-    private void orderAt(Machine machine, String id) {
-        world.client().call(machine, "PUT", "/v1/checkouts/" + id, """
-    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""", _ -> {});
-    }
-
-    private Machine leaderOfCheckouts() {
-        return world.machines().stream()
-                .filter(machine -> machine.leads(1))
-                .findFirst()
-                .orElseThrow();
     }
 
     @Test
@@ -331,21 +322,45 @@ class TroubledStoreTest extends ArchivedShop {
     }
 
     @Test
-    @ExpectedToFail("trailing-archive-loses-more")
     void oneShardWithoutALeaderLeavesTheOthersProtected() {
         trail("trailing");
         int other =
                 world.placement().orElseThrow().owner(ShardKinds.LEDGER, "a").id() == 2 ? 3 : 2;
+        loseAllWhileLeaderless(other, () -> sell(1));
+        assertThat(shop.payable("a")).isEqualTo(2000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "trailing-archive-loses-more", withExceptions = AssertionError.class)
+    void soDoesACheckoutShard() {
+        trail("trailing");
+        loseAllWhileLeaderless(1, () -> shop.payOut("a", "p", 5));
+        assertThat(shop.payable("a")).isLessThan(1000);
+    }
+
+    private void loseAllWhileLeaderless(int shard, Runnable work) {
         world.wires()
                 .censorWith((_, _, packet) -> Censor.without(
-                        packet, message -> message.type() == Message.Type.PEER && message.target() == other));
+                        packet, message -> message.type() == Message.Type.PEER && message.target() == shard));
         time.passMs(5000);
-        sell(1);
+        work.run();
         time.passMs(10_000);
         world.machines().forEach(Machine::destroy);
         world.wires().censorWith((_, _, packet) -> packet);
         operator.start(operator.takeOver(() -> {}), 3);
-        assertThat(shop.payable("a")).isEqualTo(2000);
+    }
+
+    @Test
+    void aStoreThatGoesBackUnderAnIdleClusterIsMadeWholeAgain() {
+        Map<String, byte[]> earlier = Map.copyOf(store.objects());
+        sell(20);
+        shop.call("POST", "/v1/intake/payouts/pause", "");
+        time.passMs(5000);
+        store.replaceByCopyOf(earlier);
+        time.passMs(8000);
+
+        assertRestoresAll();
+        assertThat(world.client().get("/v1/intake").path("payouts").asString()).isEqualTo("paused");
     }
 
     @Test
