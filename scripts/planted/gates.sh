@@ -20,7 +20,7 @@ plant full-store-goes-unseen store-outage upload/Uplink 'log.probeIfIdle(probe);
 plant backlog-has-no-cap long-outages upload/LogUploader 'heldBytes.get() >= maxHeldBytes' false
 plant trust-any-folder unshared-folder upload/Lease 'if (isRightStore)' 'if (true)'
 plant sweep-needed-logs retention control/Sweeper 'neededFrom.getOrDefault(run, Long.MAX_VALUE)' Long.MAX_VALUE
-plant sweep-nothing retention control/ArchiveControl 'sweep(uplink);' ''
+plant sweep-nothing retention control/ArchiveControl 'keepHouse(uplink);' ''
 plant leaders-circle-at-a-stop full-stop replica/LeadershipTransfer '!hasTriedUnwilling' true
 plant on-without-closing early-loss control/ArchiveControl 'well, Stage.CLOSING' 'well, Stage.CLOSED'
 plant restore-lacks-answer take-over upload/ArchiveGate 'hasPassed(restsOnEntry) || ' 'true || '

@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # Old history that leaves the local disks.
-plant evicted-unread eviction-stories store/ColdTier '!Arrays.equals(own, stored)' 'stored.length == 0'
+plant evicted-unread eviction-stories tier/SegmentReader 'Arrays.equals(found.get(), records)' 'records.length > 0'
 plant evicted-before-checkpoint eviction-stories tier/Evictor 'store.afterCheckpoint(() -> evictNext(end, rule))' 'evictNext(end, rule)'
 plant open-hold-evicted eviction-stories checkout/OldRecords 'isHidden.getAsBoolean()' true
 plant refund-encloses-nothing eviction-stories leader/CheckoutLeader 'context.history().enclose(Subjects.of(command));' ''
