@@ -52,8 +52,8 @@ public interface ObjectStore {
     /** Succeeds also if there is no such object. */
     CompletableFuture<Void> delete(String name);
 
-    /** For a new archive: what was written here before may be gone, and that is no longer a sign of a fault. */
-    default void startAfresh() {}
+    /** What was written inside this folder may be gone, and that is no longer a sign of a lost volume. For a new archive it is the top. */
+    default void startAfresh(String folder) {}
 
     /** Hands the outcome to a loop. The future's own methods would swallow an exception that must stop the node. */
     static <T> void then(

@@ -144,8 +144,9 @@ public final class FolderStore implements ObjectStore {
 
     /** Until then a folder that has vanished is never made again, or uploads would go into the mount point of a lost volume. */
     @Override
-    public void startAfresh() {
-        durableFolders.retainAll(Set.of(root));
+    public void startAfresh(String folder) {
+        Path top = root.resolve(folder);
+        durableFolders.removeIf(inside -> inside.startsWith(top) && !inside.equals(top));
     }
 
     @Override

@@ -67,8 +67,8 @@ public final class EncryptedStore implements ObjectStore {
     }
 
     @Override
-    public void startAfresh() {
-        store.startAfresh();
+    public void startAfresh(String folder) {
+        store.startAfresh(folder);
     }
 
     private CompletableFuture<byte[]> wrap(String name, byte[] content) {

@@ -82,7 +82,7 @@ class FolderStoreTest {
         ObjectStore store = new FolderStore(folder);
         store.put("log/1", new byte[1]).join();
         Files.move(folder.resolve("log"), folder.resolve("gone"));
-        store.startAfresh();
+        store.startAfresh("");
         store.put("log/2", new byte[1]).join();
         assertThat(store.list("log").join()).containsExactly("2");
     }

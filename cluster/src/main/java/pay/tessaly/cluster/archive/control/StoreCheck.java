@@ -117,7 +117,7 @@ public final class StoreCheck implements NodeReports.Question {
                                     : "no answer from " + String.join(", ", unheard) + ". Every member must be running,"
                                             + " and reach " + url + "; start or remove one that is down",
                             true)));
-            store.startAfresh();
+            store.startAfresh("");
             byte[] mark = mark();
             ObjectStore.then(
                     store.putIfAbsent(probe, mark).thenCompose(_ -> store.putIfAbsent(probe, mark)),

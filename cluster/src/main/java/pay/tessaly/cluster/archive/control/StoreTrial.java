@@ -16,7 +16,7 @@ record StoreTrial(ObjectStore store, String url, Names names) {
      * @param own a name that is free
      */
     CompletableFuture<String> run(String writer, String probe, String own) {
-        store.startAfresh();
+        store.startAfresh("");
         List<CompletableFuture<String>> findings = List.of(
                 expect(
                         store.get(probe),

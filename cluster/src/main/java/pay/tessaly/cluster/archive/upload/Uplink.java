@@ -101,11 +101,16 @@ public final class Uplink {
         first.loop().schedule(TICK_MS, this::tick);
     }
 
+    /** The mount point of a lost volume lacks that object too. */
     private void noteLoss(String object) {
+        calls(first.loop(), () -> true).get(names.opened(), mark -> mark.ifPresent(_ -> storeAnew(object)));
+    }
+
+    private void storeAnew(String object) {
         if (!progress.isEmpty()) {
             LOG.warn("the archive's store has lost {}, so this node's leaders store their shards anew", object);
         }
-        stores.apply(setting.url()).startAfresh();
+        stores.apply(setting.url()).startAfresh(names.root());
         losses.incrementAndGet();
     }
 
