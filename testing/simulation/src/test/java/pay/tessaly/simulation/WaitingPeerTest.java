@@ -8,7 +8,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
@@ -151,6 +153,21 @@ class WaitingPeerTest {
         witness.start();
         time.passMs(3000);
         refilled.start();
+
+        assertServes(world);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"V0_4", "V0_5"})
+    void aNodeOfAnOldReleaseCanRestartJustAfterAPeersDeath(FeatureLevel build) {
+        World world = new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1), build);
+        world.found();
+        world.machine("n2").cutPower();
+        time.passMs(1000);
+        // A stopping node of these releases waits 11 s for a silent peer, and then 5 s for its leaders.
+        assertThat(time.passUntil(world.machine("n0").node()::leave, 16_000)).isTrue();
+
+        restart(world.machine("n0"));
 
         assertServes(world);
     }
