@@ -174,6 +174,6 @@ public final class Directory implements StateMachine {
 
     @Override
     public LeaderRole lead(Leader leader) {
-        return new Supervisor(reactor.loop(), this, leader, splittable);
+        return new Supervisor(reactor.loop(), reactor.view().silences(), this, leader, splittable);
     }
 }

@@ -270,6 +270,7 @@ public final class Membership {
 
     public void receive(String from, Decoder message) {
         Gossip gossip = Gossip.read(message);
+        reactor.view().silences().hear(from, reactor.loop().nowMs());
         switch (gossip) {
             case Gossip.News(Placement placement) -> offer(placement);
             case Gossip.Changed(Change change) -> {

@@ -168,6 +168,11 @@ final class Roster implements Health {
         return null;
     }
 
+    /** Within the time after which a node is dead. */
+    boolean hasHeard(String node) {
+        return heard.containsKey(node);
+    }
+
     Optional<Build> buildOf(String node) {
         Heard last = heard.get(node);
         return last != null && of(node).isAlive() ? Optional.of(last.heartbeat.build()) : Optional.empty();

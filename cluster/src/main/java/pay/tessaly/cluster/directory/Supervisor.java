@@ -21,6 +21,7 @@ import pay.tessaly.cluster.plan.Health;
 import pay.tessaly.cluster.plan.Planner;
 import pay.tessaly.cluster.plan.SplitPlanner;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.route.Silences;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
@@ -28,8 +29,10 @@ import pay.tessaly.cluster.statemachine.LeaderRole;
 /** The directory's leader: it hears the nodes' heartbeats, and decides the next placement. */
 final class Supervisor implements LeaderRole {
     private static final int ROUNDS_PER_HEARTBEAT = 3;
+    private static final String YET_TO_HEAR = "the directory has yet to hear from the nodes";
 
     private final Loop loop;
+    private final Silences silences;
     private final Directory directory;
     private final Leader leader;
     private final Roster roster;
@@ -39,9 +42,10 @@ final class Supervisor implements LeaderRole {
     private long proposedVersion;
     private long nextRoundMs;
 
-    Supervisor(Loop loop, Directory directory, Leader leader, List<SplitPlanner.Kind> splittable) {
+    Supervisor(Loop loop, Silences silences, Directory directory, Leader leader, List<SplitPlanner.Kind> splittable) {
         this.splittable = splittable;
         this.loop = loop;
+        this.silences = silences;
         this.directory = directory;
         this.leader = leader;
         roster = new Roster(loop, directory::placement);
@@ -72,19 +76,20 @@ final class Supervisor implements LeaderRole {
     private @Nullable Answer refusalToEmpty(String name) {
         Placement now = directory.placement();
         Member node = now.member(name);
-        if (node == null || !roster.isComplete() || !roster.of(name).isAlive()) {
+        if (node == null || (roster.isComplete() && !roster.of(name).isAlive())) {
             return null;
         }
         for (String kind : now.kinds()) {
-            List<String> left = now.members().stream()
+            List<Member> left = now.members().stream()
                     .filter(member -> member.mayHost(kind) && !member.equals(node))
-                    .map(Member::name)
                     .toList();
-            List<String> down = left.stream()
-                    .filter(each -> roster.of(each) == Health.Presence.DEAD)
-                    .toList();
+            List<String> down =
+                    left.stream().filter(this::isDead).map(Member::name).toList();
             int replicas = now.shards(kind).getFirst().replicas();
             if (node.mayHost(kind) && left.size() >= replicas && left.size() - down.size() < replicas) {
+                if (!roster.isComplete()) {
+                    return Answer.unavailable(YET_TO_HEAR);
+                }
                 return Answer.ok(out -> out.text("fewer than " + Shard.inWords(replicas)
                         + " running nodes would be left for the " + kind + " shards; start " + String.join(", ", down)
                         + " again, or add a node first"));
@@ -93,15 +98,19 @@ final class Supervisor implements LeaderRole {
         return null;
     }
 
+    private boolean isDead(Member node) {
+        return roster.of(node.name()) == Health.Presence.DEAD
+                || (!roster.hasHeard(node.name())
+                        && silences.isUnheardSince(node.address(), loop.nowMs() - Roster.DEAD_MS));
+    }
+
     @Override
     public void read(Decoder query, Consumer<Answer> reply) {
         reply.accept(
                 switch (DirectoryQuery.read(query)) {
                     case DirectoryQuery.Heartbeat heartbeat -> answer(heartbeat);
                     case DirectoryQuery.Status() ->
-                        hasHeardAll()
-                                ? Answer.ok(status())
-                                : Answer.unavailable("the directory has yet to hear from the nodes");
+                        hasHeardAll() ? Answer.ok(status()) : Answer.unavailable(YET_TO_HEAR);
                 });
     }
 

@@ -34,6 +34,7 @@ public final class View {
     private final SettingsLease settings = new SettingsLease();
     private final ArchivedSettings archivedSettings = new ArchivedSettings();
     private final ShortDisks shortDisks = new ShortDisks();
+    private final Silences silences = new Silences();
     private volatile @Nullable Known known;
     private volatile @Nullable Cells cells;
     private volatile List<Integer> reported = List.of();
@@ -164,6 +165,10 @@ public final class View {
 
     public ShortDisks shortDisks() {
         return shortDisks;
+    }
+
+    public Silences silences() {
+        return silences;
     }
 
     public NodeHealth health() {

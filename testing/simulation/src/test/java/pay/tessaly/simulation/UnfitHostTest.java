@@ -76,9 +76,6 @@ class UnfitHostTest {
     @Test
     void aDrainThatLeavesTooFewRunningNodesIsRefused() {
         world.found();
-        // The directory's lead moves there after the founding, and a leader counts silence only from its election.
-        assertThat(time.passUntil(() -> world.machine("n0").leads(Shard.DIRECTORY_ID), 30_000))
-                .isTrue();
         world.machine("n3").kill();
         time.passMs(DEAD_MS + 500);
 
@@ -87,6 +84,27 @@ class UnfitHostTest {
         assertThat(drain.text("detail")).contains("start n3 again");
         assertThat(world.client().await("DELETE", "/v1/cluster/nodes/n3", "").status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aLeaderThatWasJustElectedRefusesItToo() {
+        world.found();
+        world.machine("n3").kill();
+        time.passMs(2 * DEAD_MS);
+        Machine deposed = directoryLeaders().getFirst();
+        Runnable thaw = deposed.freeze();
+        assertThat(time.passUntil(() -> directoryLeaders().size() == 2, 10_000)).isTrue();
+        thaw.run();
+
+        Reply drain = world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "");
+
+        assertThat(drain.text("detail")).contains("start n3 again");
+    }
+
+    private List<Machine> directoryLeaders() {
+        return world.machines().stream()
+                .filter(each -> each.leads(Shard.DIRECTORY_ID))
+                .toList();
     }
 
     @Test
