@@ -45,7 +45,7 @@ class MatchingTest {
     private static final References REFERENCES = new References("test");
 
     private final ShardHistory history = new ListHistory();
-    private final Ledger ledger = new Ledger(history, Balances.IN_MEMORY, () -> this.state);
+    private final Ledger ledger = new Ledger(history, Balances.IN_MEMORY, () -> this.state, _ -> null);
     private final List<List<Settlements.Row>> feeds = List.of(new ArrayList<>(), new ArrayList<>());
     private final boolean[] down = new boolean[2];
     private Reconciliation state = new Reconciliation(1, history, new PayoutBooks(ledger));

@@ -56,6 +56,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     private final Map<Integer, Long> postedUpTo = new TreeMap<>();
 
     private final Supplier<? extends Reconciler> reconciler;
+    private final OldPayouts.Returns oldReturns;
 
     /** Knows the payouts that the gateway has paid and this shard lacks. */
     public interface Forgotten {
@@ -76,7 +77,12 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     }
 
     /** @param reconciler is asked only once the shard runs, since it is made after the ledger */
-    public Ledger(ShardHistory history, int accountsInMemory, Supplier<? extends Reconciler> reconciler) {
+    public Ledger(
+            ShardHistory history,
+            int accountsInMemory,
+            Supplier<? extends Reconciler> reconciler,
+            OldPayouts.Returns oldReturns) {
+        this.oldReturns = oldReturns;
         this.reconciler = reconciler;
         this.history = history;
         journal = new Journal(history, accountsInMemory);
@@ -366,7 +372,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     }
 
     public OldPayouts oldPayouts() {
-        return new OldPayouts(history, this);
+        return new OldPayouts(history, this, oldReturns);
     }
 
     /** The ids of a seller's payouts. */

@@ -2,16 +2,24 @@ package pay.tessaly.money.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.payout.Payout;
-import pay.tessaly.money.reconcile.Booked;
-import pay.tessaly.money.reconcile.LateFact;
-import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
 
 /** Indexes the payouts and returns from before V0_5, in one pass over the history. Its place is kept there too. Since V0_6. */
-public record OldPayouts(ShardHistory history, Ledger ledger) {
+public record OldPayouts(ShardHistory history, Ledger ledger, Returns returns) {
+    /** @param payout like {@code operation}, it is the gateway's id */
+    public record Return(String operation, String seller, String payout) {}
+
+    public interface Returns {
+        /** Null for any late fact but a return from before V0_5, which doesn't name its payout. */
+        @Nullable
+        Return read(Decoder lateFact);
+    }
+
     private static final String PLACE = "!old-payouts";
 
     /** Most are entries, and passing these takes a millisecond or two. */
@@ -57,9 +65,9 @@ public record OldPayouts(ShardHistory history, Ledger ledger) {
                 Payout payout = Payout.read(item.key(), item.value());
                 found.add(() -> index(payout.step().operation(), payout.key()));
             } else if (item.kind() == Stored.LATE_FACT) {
-                LateFact fact = LateFact.read(item.value());
-                if (fact.transfer().isEmpty()) {
-                    found.add(() -> indexIfReturn(fact.booked()));
+                Return fact = returns.read(item.value());
+                if (fact != null) {
+                    found.add(() -> index(fact));
                 }
             }
             return true;
@@ -67,13 +75,11 @@ public record OldPayouts(ShardHistory history, Ledger ledger) {
         return next[0];
     }
 
-    private void indexIfReturn(Booked fact) {
-        if (fact.movement().type() == Movement.Type.PAYOUT_RETURN) {
-            keysWith(fact.movement().parent()).stream()
-                    .filter(key -> Saga.ownerOf(key).equals(fact.seller()))
-                    .findFirst()
-                    .ifPresent(key -> index(fact.movement().id(), key));
-        }
+    private void index(Return fact) {
+        keysWith(fact.payout).stream()
+                .filter(key -> Saga.ownerOf(key).equals(fact.seller))
+                .findFirst()
+                .ifPresent(key -> index(fact.operation, key));
     }
 
     private void index(String operation, String key) {

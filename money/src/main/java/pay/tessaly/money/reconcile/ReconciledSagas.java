@@ -2,9 +2,12 @@ package pay.tessaly.money.reconcile;
 
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.OldPayouts;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Ownership;
 
@@ -49,8 +52,16 @@ public final class ReconciledSagas<S> {
         return new ReconciledSagas<>(
                 shard,
                 history,
-                reconciliation -> new Ledger(history, accountsInMemory, reconciliation),
+                reconciliation -> new Ledger(history, accountsInMemory, reconciliation, ReconciledSagas::oldReturnIn),
                 sagas -> new PayoutBooks(sagas, effects));
+    }
+
+    private static OldPayouts.@Nullable Return oldReturnIn(Decoder lateFact) {
+        LateFact fact = LateFact.read(lateFact);
+        Movement moved = fact.booked().movement();
+        return moved.type() == Movement.Type.PAYOUT_RETURN && fact.transfer().isEmpty()
+                ? new OldPayouts.Return(moved.id(), fact.booked().seller(), moved.parent())
+                : null;
     }
 
     public S sagas() {
