@@ -10,6 +10,6 @@
 
 An adapter without the call is still taken to keep the protocol's bounds. [Waiting instead](two-broken-bounds-pay-twice.md) was built, and left payments open for good.
 
-**Cost.** That of [closing keys](../closed-keys.md), and one request at each start and every ten minutes where the call is missing. If an adapter loses the call, payments in doubt wait until it is back or a profile is given.
+**Cost.** That of [closing keys](../closed-keys.md), and one request at each start and every ten minutes where the call is missing. A call whose closings are refused [goes by the bounds](found-closing-strands-payments-on-422.md).
 
 **Test.** `FoundClosingTest`, and the suites `found-closing-faults` and `found-closing-upgrade`.

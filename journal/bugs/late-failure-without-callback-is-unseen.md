@@ -19,13 +19,13 @@ The exit status of `reconcile` doesn't change. The protocol's least feed has no 
 | Choice | Why |
 | --- | --- |
 | It follows the feed, and not the shards' histories, as the reading after a restore does | Rows have numbers, so a new leader can start anywhere. Nothing is saved, and splits and eviction don't matter. One reader for each gateway also makes one pace |
-| Laps over the last thousand rows, the last hundred thousand and so on take turns | A young operation is read soon, and an old one still in the end |
+| Laps over the last hundred rows, the last ten thousand and so on take turns | A young operation is read soon, and an old one still in the end |
 | A failure row in the feed doesn't switch it off | A row for a capture says nothing of payouts |
 | It takes only turns that no call waits for, and pauses 30 s after a refusal | We first charged it to the polls' share. At a declared rate of 6, one pass over 202 operations then took over ten minutes |
 
 **What is left.** A pass grows with the feed, so in a long one a failure is booked late, and its seller may have been paid. No rule bounds that time: the protocol lets any operation fail at any age, and only a read of its own checkout or payout shows it.
 Finding each within a minute takes a read of everything in each minute, which no rate limit allows for ever. Holding payouts for a pass leaves the failure that comes just after its read. So `reconcile` still doesn't vouch for late failures there.
 
-**Cost.** Up to 50 reads a second at each gateway that doesn't promise the rows. The protocol has three more row types. Nodes of 0.3 take them for unknown rows, and a mixed cluster's feed waits at the first of them, so upgrade nodes before adapters.
+**Cost.** Up to [5 reads a second](rereading-spends-the-providers-quota.md), or 50 under a declared rate, at each gateway that doesn't promise the rows. The protocol has three more row types. Nodes of 0.3 take them for unknown rows, and a mixed cluster's feed waits at the first of them, so upgrade nodes before adapters.
 
 **Test.** `TakenBackSaleTest` loses the callback, with and without the row. `RereadingTest` has each kind of operation, an old one, and the rate. `CheckGatewayIT` has the check, and `LateFailureCoverTest` and the console's `health.js` the warning.

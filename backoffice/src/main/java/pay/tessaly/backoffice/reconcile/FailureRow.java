@@ -43,7 +43,9 @@ enum FailureRow {
         OperationName name = OperationName.of(ref, failure.id());
         FailureRows noted = new FailureRows(history, books);
         long firstSeq = noted.areKept() ? noted.seqOf(failure, ref) : row.seq();
-        if (firstSeq == FailureRows.NONE || !books.declines().contains(name, failure.currency(), failure.amount())) {
+        if (firstSeq == FailureRows.NONE
+                || firstSeq == FailureRows.BY_READING
+                || !books.declines().contains(name, failure.currency(), failure.amount())) {
             return NEWS;
         }
         FailureRow ifAgrees = firstSeq == row.seq() ? DONE : DUPLICATE;

@@ -9,12 +9,12 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.gateway.Settlements;
 
 /**
- * Goes over a feed's rows again and again, the newer ones more often. Laps over the last thousand rows, the last hundred thousand and so on
+ * Goes over a feed's rows again and again, the newer ones more often. Laps over the last hundred rows, the last ten thousand and so on
  * take turns, and the longest has them all. It saves nothing: a new leader starts the longer laps at a random row, so none is left out for good.
  */
 final class FeedSweep {
     private static final int PAGE_ROWS = 100;
-    private static final long NEWEST_ROWS = 1000;
+    private static final long NEWEST_ROWS = 100;
     private static final long GROWTH = 100;
     private static final long LAP_EVERY_MS = 30_000;
     private static final long AFTER_FAILURE_MS = 5000;

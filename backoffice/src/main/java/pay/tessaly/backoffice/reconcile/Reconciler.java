@@ -231,9 +231,9 @@ final class Reconciler implements Duty {
                                 reactor.loop(),
                                 context.feeds().get(place),
                                 () -> matching.cursors().get(place).takenSeq);
-                        return new Rereading(reactor.loop(), gateway, sweep, references, courier);
+                        return new Rereading(reactor.loop(), gateway, sweep, references, courier, state.failureRows());
                     })
-                    .tick();
+                    .tick(roster().all().get(place).rates().all() > 0);
         }
     }
 

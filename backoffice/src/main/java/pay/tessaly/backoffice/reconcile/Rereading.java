@@ -10,6 +10,7 @@ import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.money.reconcile.FailureRows;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.OperationRef;
@@ -21,6 +22,9 @@ import pay.tessaly.money.saga.OperationRef;
 final class Rereading {
     private static final double LEAST_PER_S = 2;
     private static final double MOST_PER_S = 50;
+
+    /** A provider may count requests by the minute, and then refuses none until the payments' share is spent too. */
+    private static final double MOST_WITHOUT_RATE_PER_S = 5;
 
     /** The pace about doubles in two seconds, and after a refusal gains one read a second in a hundred reads. */
     private static final double FIRST_GAIN = 0.4;
@@ -35,6 +39,7 @@ final class Rereading {
     private final GatewayScheduler gateway;
     private final References references;
     private final OtherShards shards;
+    private final FailureRows noted;
     private final FeedSweep sweep;
     private final ArrayDeque<Runnable> unread = new ArrayDeque<>();
     private final Map<ReconcileCommand, OperationRef> untold = new LinkedHashMap<>();
@@ -47,7 +52,14 @@ final class Rereading {
     private long dueMs;
     private int unanswered;
 
-    Rereading(Loop loop, GatewayScheduler gateway, FeedSweep sweep, References references, OtherShards shards) {
+    Rereading(
+            Loop loop,
+            GatewayScheduler gateway,
+            FeedSweep sweep,
+            References references,
+            OtherShards shards,
+            FailureRows noted) {
+        this.noted = noted;
         this.loop = loop;
         this.gateway = gateway;
         this.sweep = sweep;
@@ -56,7 +68,8 @@ final class Rereading {
         dueMs = loop.nowMs();
     }
 
-    void tick() {
+    void tick(boolean hasDeclaredRate) {
+        perS = Math.min(perS, hasDeclaredRate ? MOST_PER_S : MOST_WITHOUT_RATE_PER_S);
         untold.entrySet().removeIf(each -> shards.forward(each.getKey(), each.getValue()));
         dueMs = Math.max(dueMs, loop.nowMs() - MOST_SAVED_MS);
         while (dueMs <= loop.nowMs()
@@ -88,7 +101,13 @@ final class Rereading {
             unanswered--;
             pace(answer);
             if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
-                untold.put(new ReconcileCommand.TakeBack(row.movement().failure(), ref), ref);
+                untold.put(
+                        FailureRow.commandFor(
+                                new Settlements.Row(
+                                        FailureRows.BY_READING, row.movement().failure(), row.reference()),
+                                ref,
+                                noted),
+                        ref);
                 if (failed.size() < MOST_KEPT) {
                     failed.add(row.seq());
                 }

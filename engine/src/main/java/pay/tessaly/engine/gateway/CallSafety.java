@@ -51,6 +51,8 @@ final class CallSafety {
     /** A call is given up once the gateway has rejected it for this long, so that a brief fault fails no payment. */
     private static final long REJECTED_FOR_GOOD_MS = 10_000;
 
+    private static final long CLOSING_REFUSED_FOR_GOOD_MS = 5000;
+
     /** Who else may have used the key. */
     enum Origin {
         NOBODY,
@@ -70,6 +72,9 @@ final class CallSafety {
 
     private CallState state = new LookingUp();
     private Doubt doubt = Doubt.NONE;
+    private boolean hasMetStoredError;
+    private long closingRefusedSinceMs = NEVER;
+    private boolean goesByBounds;
 
     /**
      * It starts with a look-up or a closing, unless {@link #firstUsed} follows.
@@ -99,7 +104,7 @@ final class CallSafety {
     }
 
     private boolean closesKeys() {
-        return profile.has(GatewayProfile.Feature.CLOSES_KEYS);
+        return profile.has(GatewayProfile.Feature.CLOSES_KEYS) && !goesByBounds;
     }
 
     /** Whether the next request, if it is no copy, closes the key. */
@@ -288,6 +293,7 @@ final class CallSafety {
             return OptionalLong.empty();
         }
         use.unanswered();
+        hasMetStoredError |= gatewayResult == GatewayResult.Nothing.KEY_SPOILED;
         if (closesKeys() && state instanceof Live) {
             stopReplays();
             return OptionalLong.empty();
@@ -366,14 +372,27 @@ final class CallSafety {
     }
 
     /** Takes an answer to the key's closing that shows no operation. Returns the call's outcome if that is now proved. */
-    Outcome.@Nullable Result onClosed(GatewayResult gatewayResult) {
-        if (gatewayResult == GatewayResult.Nothing.REJECTED) {
-            raise(Doubt.UNPROVABLE);
+    Outcome.@Nullable Result onClosed(GatewayResult gatewayResult, long nowMs) {
+        if (gatewayResult == GatewayResult.Nothing.REJECTED || gatewayResult == GatewayResult.Nothing.NO_SUCH_CALL) {
+            onClosingRefused(gatewayResult == GatewayResult.Nothing.REJECTED && hasMetStoredError, nowMs);
         }
         if (!showsAbsence(gatewayResult) || isFailedByOperator()) {
             return null;
         }
         return state instanceof GivenUp givenUp ? givenUp.ending() : Outcome.Result.KEY_DEAD;
+    }
+
+    /** Where nobody has promised closings, the bounds still are, unless the adapter says that a stored error may yet make something. */
+    private void onClosingRefused(boolean doubtsStoredError, long nowMs) {
+        closingRefusedSinceMs = Math.min(closingRefusedSinceMs, nowMs);
+        if (!profile.isFound() || doubtsStoredError) {
+            raise(Doubt.UNPROVABLE);
+        } else if (nowMs - closingRefusedSinceMs >= CLOSING_REFUSED_FOR_GOOD_MS) {
+            goesByBounds = true;
+            if (state instanceof Closing) {
+                stopReplays();
+            }
+        }
     }
 
     /** Whether a look-up's answer has nothing that this call may have made. */

@@ -27,15 +27,15 @@ final class ClosingTrial {
         terms = new TermsInForce(reactor, place, links.flags());
     }
 
-    static String settingOf(URI url) {
-        return "gateway-closes-keys/" + HexFormat.of().toHexDigits(HashRange.hash(url.toString()));
+    static String settingOf(int place, URI url) {
+        return "gateway-closes-keys/" + place + '/' + HexFormat.of().toHexDigits(HashRange.hash(url.toString()));
     }
 
     /** Called every second, once the gateway has proved to be the cluster's. */
     void attend(GatewayEntry entry, Gateway gateway) {
-        String setting = settingOf(links.urlOf(entry));
+        String setting = settingOf(entry.place(), links.urlOf(entry));
         if ((setting.equals(tried) && reactor.loop().nowMs() < dueMs)
-                || terms.isDeclared()
+                || terms.isDeclared(entry)
                 || reactor.view().newest().settings().containsKey(setting)) {
             return;
         }

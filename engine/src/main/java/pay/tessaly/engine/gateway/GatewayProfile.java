@@ -22,9 +22,15 @@ import tools.jackson.databind.JsonNode;
  * @param promisesBounds the two times are promises, and a key that has stored an error never makes an operation later.
  *     Without that no wait proves anything: a call that may have run gets no second key, and only an operator fails it
  * @param features what it offers beyond the protocol's least
+ * @param isFound its features come from a {@link ClosingTrial}, and nobody has promised them
  */
 public record GatewayProfile(
-        long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds, Set<Feature> features) {
+        long heldUpMs,
+        long searchLagMs,
+        boolean listsCaptures,
+        boolean promisesBounds,
+        Set<Feature> features,
+        boolean isFound) {
     /** Each is a field of the profile that may be left out, and is then false. */
     public enum Feature {
         /** It serves {@link Gateway#closeKey}, so no proof needs a search, a wait or a key's lifetime. */
@@ -35,6 +41,9 @@ public record GatewayProfile(
 
     /** What the protocol promises unless an adapter declares otherwise. */
     public static final GatewayProfile STANDARD = new GatewayProfile(30_000, 2000, true, true);
+
+    static final GatewayProfile FOUND_TO_CLOSE_KEYS =
+            new GatewayProfile(STANDARD.heldUpMs, STANDARD.searchLagMs, true, true, Set.of(Feature.CLOSES_KEYS), true);
 
     /** Longer times would outlast the watch for a spare hold. Such a gateway promises no bounds. */
     private static final long MAX_BOUND_MS = 300_000;
@@ -50,6 +59,11 @@ public record GatewayProfile(
 
     public GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds) {
         this(heldUpMs, searchLagMs, listsCaptures, promisesBounds, Set.of());
+    }
+
+    public GatewayProfile(
+            long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds, Set<Feature> features) {
+        this(heldUpMs, searchLagMs, listsCaptures, promisesBounds, features, false);
     }
 
     /**
@@ -136,7 +150,8 @@ public record GatewayProfile(
                 Math.max(searchLagMs, other.searchLagMs),
                 listsCaptures && other.listsCaptures,
                 promisesBounds && other.promisesBounds,
-                common(features, other.features));
+                common(features, other.features),
+                isFound && other.isFound);
     }
 
     static Set<Feature> common(Set<Feature> some, Set<Feature> others) {
@@ -151,7 +166,7 @@ public record GatewayProfile(
     }
 
     GatewayProfile withoutListedCaptures() {
-        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds, features);
+        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds, features, isFound);
     }
 
     /** How much longer than with the standard profile it takes until a search shows all that was sent. */

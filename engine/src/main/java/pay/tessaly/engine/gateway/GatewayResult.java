@@ -42,6 +42,8 @@ public sealed interface GatewayResult {
         KEY_SPOILED,
         /** The gateway found fault with this request, which had no effect. It says nothing of earlier copies. */
         REJECTED,
+        /** The adapter lacks the call that closes keys. */
+        NO_SUCH_CALL,
         /** A look-up found only an operation with other terms, as when an id that a restore forgot is used anew. */
         REFERENCE_TAKEN,
         /** The answer shows another call's operation. It says nothing of this one. */
@@ -73,7 +75,7 @@ public sealed interface GatewayResult {
             case Pending _ -> Meters.CallResult.PENDING;
             case Nothing.NOT_FOUND -> Meters.CallResult.NOT_FOUND;
             case Nothing.KEY_SPOILED -> Meters.CallResult.ERROR;
-            case Nothing.REJECTED -> Meters.CallResult.REJECTED;
+            case Nothing.REJECTED, Nothing.NO_SUCH_CALL -> Meters.CallResult.REJECTED;
             case Throttled _ -> Meters.CallResult.THROTTLED;
             case Nothing.MISMATCH, Nothing.REFERENCE_TAKEN -> Meters.CallResult.MISMATCH;
             case Nothing.STILL_RUNNING, Nothing.ID_TOO_LONG, Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;

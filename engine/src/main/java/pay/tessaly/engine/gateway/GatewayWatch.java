@@ -201,10 +201,11 @@ public final class GatewayWatch {
     private String faultOf(GatewayEntry entry) {
         // Two names of one account show only once something has settled there.
         AccountReader accounts = new AccountReader(reactor, links);
+        GatewayRoster roster = GatewayRoster.of(reactor.view().newest());
         for (int earlier = 0; earlier < entry.place(); earlier++) {
-            if (accounts.recordedAt(entry.place()).isSurely(accounts.recordedAt(earlier))) {
-                return "it is the same account as gateway %s; drain and retire it"
-                        .formatted(GatewayRoster.of(reactor.view().newest()).nameAt(earlier));
+            if (!roster.isRetired(earlier)
+                    && accounts.recordedAt(entry.place()).isSurely(accounts.recordedAt(earlier))) {
+                return "it is the same account as gateway %s; drain and retire it".formatted(roster.nameAt(earlier));
             }
         }
         return links.keyOf(entry) == null

@@ -392,6 +392,9 @@ public final class HttpGateway implements Gateway {
                             : GatewayResult.Nothing.NO_ANSWER;
                 case 400, 404, 422 -> {
                     complain(kind, purpose, "status " + response.status() + adviceOnRejection(purpose));
+                    if (purpose == Purpose.CLOSE && response.status() != 422) {
+                        yield GatewayResult.Nothing.NO_SUCH_CALL;
+                    }
                     yield GatewayResult.Nothing.REJECTED;
                 }
                 case 401 -> complain(kind, purpose, "status 401" + CHECK_ADDRESS);

@@ -376,7 +376,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                 return;
             }
             Outcome.Result proved = inquiry == Inquiry.CLOSING
-                    ? safety().onClosed(gatewayResult)
+                    ? safety().onClosed(gatewayResult, nowMs)
                     : safety().onLookedUp(
                                     gatewayResult,
                                     askedMs,

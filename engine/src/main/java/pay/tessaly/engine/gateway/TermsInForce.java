@@ -1,6 +1,6 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.Set;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -23,24 +23,26 @@ public final class TermsInForce {
 
     public GatewayProfile profile() {
         GatewayEntry entry = entry();
-        GatewayProfile declared = entry == null ? null : entry.profile();
-        if (declared != null) {
-            return declared;
+        if (entry == null) {
+            return flaggedProfile.get();
         }
-        return entry == null || flaggedProfile.isDeclared() ? flaggedProfile.get() : foundAt(entry);
+        return isDeclared(entry) ? Objects.requireNonNullElseGet(entry.profile(), flaggedProfile) : foundAt(entry);
     }
 
-    boolean isDeclared() {
-        GatewayEntry entry = entry();
-        return (entry != null && entry.profile() != null) || flaggedProfile.isDeclared();
+    /** A gateway that is added without a profile is stored with the standard one. */
+    boolean isDeclared(GatewayEntry entry) {
+        GatewayProfile own = entry.profile();
+        return own == null
+                ? flaggedProfile.isDeclared()
+                : entry.place() < flags.urls().size() || !own.equals(GatewayProfile.STANDARD);
     }
 
     private GatewayProfile foundAt(GatewayEntry entry) {
         Placement newest = reactor.view().newest();
         if (newest.version() != version) {
             version = newest.version();
-            found = newest.settings().containsKey(ClosingTrial.settingOf(flags.urlOf(entry)))
-                    ? GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.CLOSES_KEYS))
+            found = newest.settings().containsKey(ClosingTrial.settingOf(entry.place(), flags.urlOf(entry)))
+                    ? GatewayProfile.FOUND_TO_CLOSE_KEYS
                     : GatewayProfile.STANDARD;
         }
         return found;

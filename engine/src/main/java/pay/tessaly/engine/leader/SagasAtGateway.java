@@ -20,16 +20,7 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
     Reply onPage(long page) {
         List<String> found = new ArrayList<>();
         if (page == DeadlineIndex.NO_PAGE) {
-            sagas.forEachOpenSaga(saga -> {
-                // A starting node needs one whose hold is known.
-                if (found.size() < 2
-                        && isHere(saga)
-                        && (found.isEmpty()
-                                || (saga instanceof Checkout checkout
-                                        && !OpenHolds.holdOf(checkout).isEmpty()))) {
-                    found.addFirst(saga.key());
-                }
-            });
+            sagas.forEachOpenSaga(saga -> consider(saga, found));
         }
         if (sagas instanceof Ledger ledger) {
             ledger.finance()
@@ -40,15 +31,23 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
         long next = sagas instanceof Orchestrator shard
                 ? shard.parkedHolds().forEachOn(page, parked -> {
                     String id = parked.key();
-                    if (found.isEmpty()
-                            && shard.ownership().owns(id)
-                            && shard.isOpen(id)
-                            && isHere(requireNonNull(shard.find(id)))) {
-                        found.add(id);
+                    if (found.size() < 2 && shard.ownership().owns(id) && shard.isOpen(id)) {
+                        consider(requireNonNull(shard.find(id)), found);
                     }
                 })
                 : DeadlineIndex.NO_PAGE;
         return Reply.of(out -> out.text(found.isEmpty() ? "" : found.getFirst()).number(next));
+    }
+
+    /** A starting node needs one whose hold is known, so the next of those takes the first one's place. */
+    private void consider(Saga saga, List<String> found) {
+        if (found.size() < 2
+                && isHere(saga)
+                && (found.isEmpty()
+                        || (saga instanceof Checkout checkout
+                                && !OpenHolds.holdOf(checkout).isEmpty()))) {
+            found.addFirst(saga.key());
+        }
     }
 
     private boolean isHere(Saga saga) {

@@ -11,6 +11,9 @@ import pay.tessaly.money.saga.Stored;
 public record FailureRows(ShardHistory history, Books books) {
     public static final long NONE = 0;
 
+    /** Stands for the seq where a read of the operation has shown its failure. A row that comes later takes its place. */
+    public static final long BY_READING = Long.MAX_VALUE;
+
     public boolean areKept() {
         return books.level().atLeast(FeatureLevel.V0_6);
     }
@@ -22,7 +25,8 @@ public record FailureRows(ShardHistory history, Books books) {
     }
 
     void note(ReconcileCommand.TakeFailureRow row) {
-        if (areKept() && seqOf(row.failure(), row.parent()) == NONE) {
+        long known = seqOf(row.failure(), row.parent());
+        if (areKept() && (known == NONE || (known == BY_READING && row.seq() != known))) {
             history.append(Stored.LATE_FACT_INDEX, key(row.failure(), row.parent()), out -> out.number(row.seq()));
         }
     }

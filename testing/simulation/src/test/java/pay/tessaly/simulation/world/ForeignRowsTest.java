@@ -69,6 +69,18 @@ class ForeignRowsTest extends DoubtWorld {
 
         assertThat(breaks()).containsExactly("declined_but_settled");
         assertBooks(1400, 1);
+
+        String payout = world.gateway().operations().getLast().id();
+        world.gateway()
+                .rewriteAnswers((request, answer) -> request.target().endsWith(payout)
+                        ? json(200, answer.bodyText().replace("succeeded", "declined"))
+                        : answer);
+        time.passMs(59_000);
+        assertBooks(1500, 0);
+
+        String row = world.gateway().settlements().lines().toList().getLast();
+        addRow(row.substring(row.indexOf(',') + 1).replace(",payout,", ",payout_failure,"));
+        assertBooks(1500, 0);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.HttpGateway;
@@ -64,6 +65,35 @@ class FoundClosingTest extends DoubtWorld {
         time.passMs(59_000);
 
         assertThat(status(REFUND)).isEqualTo("failed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "404, drop_request, paid",
+        "404, error_500_before, paid",
+        "422, drop_request, paid",
+        "422, error_500_before, pending"
+    })
+    void aCallWhoseClosingsAreRefusedGoesByTheBoundsUnlessItsStoredErrorIsInDoubt(
+            int refusal, String fault, String ending) {
+        answer(request -> request.target().equals(HttpGateway.CLOSE_PATH), json(refusal, "{}"));
+
+        in('"' + fault + "\": 1", this::payOut);
+        time.passMs(59_000);
+
+        assertThat(status(PAYOUT)).isEqualTo(ending);
+    }
+
+    @Test
+    void aGatewayThatIsAddedIsTriedToo() {
+        world.addSpareGateway();
+        world.gateways().getLast().showClosing();
+
+        world.client().await("PUT", "/v1/gateways/b", CardGateway.resourceOf(1));
+        time.passMs(5000);
+
+        assertThat(world.client().get("/v1/gateways").findValuesAsString("closes_keys"))
+                .containsExactly("true", "true");
     }
 
     @Test

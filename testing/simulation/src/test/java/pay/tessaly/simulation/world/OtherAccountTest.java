@@ -2,19 +2,21 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.http.Response;
 
 /** Nothing has settled at the gateway, so its feed can't tell whose account it is. */
 class OtherAccountTest {
     private final Timeline time = new Timeline(1, null);
     private final World world = new World(time, Shape.small(time).withNodes(3, 0));
 
-    private void order(String fields) {
-        world.client().await("PUT", "/v1/checkouts/c", """
+    private void order(String id, String fields) {
+        world.client().await("PUT", "/v1/checkouts/" + id, """
                 {"shopper": "u", "currency": "USD", %s, "legs": [{"seller": "s", "amount": 1000}]}""".formatted(fields));
-        time.passMs(20_000);
     }
 
     @ParameterizedTest
@@ -26,7 +28,10 @@ class OtherAccountTest {
     void nodesWaitForTheAccountThatHasTheirHold(String fields) {
         world.watchGateway();
         world.found();
-        order(fields);
+        order("c", fields);
+        time.passMs(120_000);
+        world.gateway().intercept(request -> DoubtWorld.isWrite(request) ? Response.NO_ANSWER : null);
+        IntStream.range(0, 12).forEach(number -> order("unanswered" + number, fields));
 
         world.machines().forEach(Machine::kill);
         world.gateway()
@@ -41,14 +46,40 @@ class OtherAccountTest {
         assertThat(time.passUntil(world::isReady, 5000)).isTrue();
     }
 
-    @Test
-    void anAccountsSecondNameIsUnhealthyFromItsFirstRow() {
+    private void sellAtTheSecondOfTwoNames(String... statesOfFirst) {
         world.addGateway();
         world.found();
+        for (String state : statesOfFirst) {
+            world.client().await("PUT", "/v1/gateways/gateway-1", "{\"state\": \"" + state + "\"}");
+            time.passMs(10_000);
+        }
+        order("c", "\"payment_methods\": [{\"gateway\": \"gateway-2\", \"token\": \"tok\"}]");
+        time.passMs(5000);
+        String feed = world.gateways().getLast().settlements();
+        world.gateway().intercept(request -> DoubtWorld.pageOf(feed, request));
+        time.passMs(20_000);
+    }
 
-        String feed = world.gateway().settlements() + "1,ca_1,capture,shop:c:c:s:1,au_1,USD,5,t\n";
-        world.gateways().forEach(each -> each.intercept(request -> DoubtWorld.pageOf(feed, request)));
-        time.passMs(10_000);
+    @Test
+    void anAccountsOnlyNameInUseStaysHealthy() {
+        sellAtTheSecondOfTwoNames("draining", "retired");
+
+        assertThat(world.client().get("/v1/gateways").at("/gateways/1/healthy").asBoolean())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "retired-twin-disables-the-live-gateway", withExceptions = AssertionError.class)
+    void andItsRowsAreNoBreaksUnderTheOther() {
+        sellAtTheSecondOfTwoNames("draining", "retired");
+
+        assertThat(world.client().get("/v1/reconciliation").path("open_breaks").asInt())
+                .isZero();
+    }
+
+    @Test
+    void anAccountsSecondNameIsUnhealthyFromItsFirstRow() {
+        sellAtTheSecondOfTwoNames();
 
         assertThat(world.client().get("/v1/gateways").findValuesAsString("problem"))
                 .containsExactly("it is the same account as gateway gateway-1; drain and retire it");

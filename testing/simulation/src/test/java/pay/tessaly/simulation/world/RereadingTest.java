@@ -66,10 +66,10 @@ class RereadingTest extends DoubtWorld {
 
     @Test
     void anOldOperationIsReadTooAtALimitedPace() {
-        sell(700);
+        sell(100);
         failSilently(made(OperationType.CAPTURE).getFirst());
 
-        assertThat(readsIn(120_000)).isLessThanOrEqualTo(50 * 121);
+        assertThat(readsIn(180_000)).isLessThanOrEqualTo(5 * 181);
         assertThat(lateFacts()).containsExactly("capture_failure");
     }
 
