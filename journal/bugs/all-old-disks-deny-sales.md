@@ -13,17 +13,18 @@ An intent commits before its call is sent, so one of the cluster's own rows that
 | --- | --- |
 | The first 2.5 s | Nothing, but all requests wait |
 | A feed is still unread | New payouts, and reads of unknown ids |
-| A shard on its node has a proved loss | Those, new refunds, and reads of balances |
+| Any shard has a proved loss | Those, new refunds, and reads of balances |
+| It has one itself | Those, and any checkout that [can't safely be a repeat](repeat-after-rollback-charges-twice.md) |
 
-**What failed.** A proved loss first halted the shard. That also stopped a cluster that is put back to a copy on purpose, as between the rounds of a drill, and kept clients from repeating their lost orders. So it still takes checkouts.
-A repeat has its old key, and charges nothing more while the gateway remembers that.
+**What failed.** A proved loss first halted the shard. That also stopped a cluster that is put back to a copy on purpose, as between the rounds of a drill, and kept clients from repeating their lost orders.
+A model-run test then found three gaps in the milder form: [that repeat](repeat-after-rollback-charges-twice.md), [a ledger on other nodes](found-rollback-still-pays-out.md) and [a lagging leader](lagging-leader-waves-a-rollback-through.md).
 
 We didn't make everything wait for the feeds. One gateway's outage would then stop all others after each power cut.
 
 **What has no fix.** A write that moved no money leaves no row: a hold, a refusal, an adjustment, or any change in the directory. The nodes and the feeds are then just as after a plain power cut.
 Waiting in both would make each power cut need an operator. A synchronous archive shows such a loss.
 
-**What is left.** While a feed is down, a shard that went back shows old balances. After a proved loss, a payment that it knows can show an old status, and a lost order that is repeated after its key has expired is charged again.
+**What is left.** While a feed is down, a shard that went back shows old balances, and takes repeats of its lost orders. After a proved loss, a payment that it knows can show an old status.
 
 **Cost.** After most of a shard's nodes restart, requests wait up to 2.5 s longer, and payouts wait for every gateway's feed. A row that another program makes under the cluster's references, just then, stops refunds and payouts until an operator accepts it.
 

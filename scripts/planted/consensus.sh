@@ -15,7 +15,8 @@ plant leaving-excuses absences store/QuorumMark ' && absence.stage == Stage.OUT'
 plant out-acks-count absences raft/Replication 'if (!member.counts(from)) {' 'if (false) {' '!member.counts(to)' false
 plant out-vote-counts absences raft/Voting ' && owner.counts(voter)' ''
 plant out-stands absences raft/Voting 'owner.counts(member.replicaId()) && ' ''
-plant own-disk-excuses absences replica/RestartRule 'return isOut(peer) &&' 'return log.mark().saysOut(peer) || isOut(peer) &&'
+plant own-disk-excuses absences replica/RestartRule 'return isOut(peer) &&' 'return log.mark().saysOut(peer) || isOut(peer) &&' \
+  'report.mark().saysOut(peer)' '(report.mark().saysOut(peer) || log.mark().saysOut(peer))'
 plant in-without-returning absences store/QuorumMark 'with(absence.at(Stage.RETURNING))' 'without(absence.replicaId)'
 plant new-host-unchecked absences replica/RestartRule 'return movingIn' 'return false'
 plant witness-out absences replica/ReplicaHandoff '!handoffState.mark().excludes(each)' true

@@ -155,7 +155,7 @@ public final class Node {
                 warmUp,
                 lineage,
                 membership.folders()::isOld,
-                new Rollbacks(view.health()),
+                new Rollbacks(view.health(), lastTime.read().orElse(0)),
                 archiver);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
     }

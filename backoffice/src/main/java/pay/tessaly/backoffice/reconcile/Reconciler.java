@@ -113,7 +113,10 @@ final class Reconciler implements Duty {
                 state.books(),
                 references,
                 () -> leader.gate().isStandby()
-                        || RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE);
+                        || RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE,
+                sinceMs -> roster().count() == 1
+                        && reactor.loop().mostMsSince(sinceMs)
+                                < context.gateways().at(0).keyTtlMs() / 2);
         unarchived = new UnarchivedRows(state);
         if (leader.gate().isStandby()) {
             matching.standBy(unarchived::notice);
@@ -268,11 +271,12 @@ final class Reconciler implements Duty {
     private void fetch(FeedCursor cursor, long askedMs) {
         cursor.dueMs = Long.MAX_VALUE;
         int self = context.shard().id();
+        long afterSeq = rollback.readsAfter(cursor);
         Consumer<@Nullable FeedBatch> take = batch -> {
             long nowMs = reactor.loop().nowMs();
-            cursor.dueMs = nowMs + rollback.adjust(FeedSource.pauseMs(batch, cursor.fetchedSeq));
+            cursor.dueMs = nowMs + rollback.adjust(FeedSource.pauseMs(batch, afterSeq));
             FeedSlice slice = batch == null ? null : batch.sliceOf(self);
-            if (slice != null && rollback.passes(cursor, slice)) {
+            if (slice != null && rollback.passes(cursor, slice) && afterSeq == cursor.fetchedSeq) {
                 cursor.problem = slice.problem();
                 matching.take(cursor, slice, askedMs, nowMs);
                 if (!cursor.problem.isEmpty() && roster().isRetired(cursor.gateway)) {
@@ -284,10 +288,10 @@ final class Reconciler implements Duty {
         };
         // A relay gets its own rows with its subtree's.
         FeedRelay own = relays.get(cursor.gateway);
-        FeedBatch cached = own == null ? null : own.serve(shard -> shard == self, cursor.feed, cursor.fetchedSeq);
+        FeedBatch cached = own == null ? null : own.serve(shard -> shard == self, cursor.feed, afterSeq);
         if (cached == null) {
             source(cursor.gateway)
-                    .fetch(false, cursor.feed, cursor.fetchedSeq, batch -> leader.ifLeading(() -> take.accept(batch)));
+                    .fetch(false, cursor.feed, afterSeq, batch -> leader.ifLeading(() -> take.accept(batch)));
         } else {
             take.accept(cached);
         }

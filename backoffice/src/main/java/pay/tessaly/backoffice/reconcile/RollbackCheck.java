@@ -1,12 +1,16 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -16,18 +20,37 @@ import pay.tessaly.money.saga.OperationRef;
 final class RollbackCheck {
     private static final long HURRIED_POLL_MS = 50;
     private static final long STUCK_POLL_MS = 2000;
+    private static final int MAX_UNDONE = 100_000;
 
     private final Continuity continuity;
     private final Books books;
     private final References references;
     private final BooleanSupplier expectsLostRows;
 
-    /** @param expectsLostRows whether the cluster is recovering from a restore, which deals with such rows itself */
-    RollbackCheck(Continuity continuity, Books books, References references, BooleanSupplier expectsLostRows) {
+    /** The lost checkouts that have more than captures. A repeat of one would meet its old successes, and pass for a sale. */
+    private final Set<String> undone = new HashSet<>();
+
+    private long lossReadUpTo;
+    private boolean hasReadLoss;
+
+    /**
+     * @param expectsLostRows whether the cluster is recovering from a restore, which deals with such rows itself
+     * @param keysLastSince whether a call from this time of day on, if it is made again, is sure to meet its old key
+     */
+    RollbackCheck(
+            Continuity continuity,
+            Books books,
+            References references,
+            BooleanSupplier expectsLostRows,
+            LongPredicate keysLastSince) {
         this.continuity = continuity;
         this.books = books;
         this.references = references;
         this.expectsLostRows = expectsLostRows;
+        continuity.allowRepeats(id -> hasReadLoss
+                && undone.size() < MAX_UNDONE
+                && !undone.contains(id)
+                && keysLastSince.test(continuity.lostSinceMs()));
         if (expectsLostRows.getAsBoolean()) {
             continuity.onMatched(Long.MAX_VALUE);
         }
@@ -39,20 +62,34 @@ final class RollbackCheck {
             new PackedRows(PackedRows.after(cursor.takenSeq, slice.rows()))
                     .forEach(entry -> Evicted.interrupts(() -> check(entry.unpack())));
         }
+        if (continuity.isBroken() && cursor.gateway == 0) {
+            lossReadUpTo = Math.max(lossReadUpTo, slice.lastSeq());
+            hasReadLoss |= slice.endAgeMs() != FeedSlice.NOT_AT_END;
+        }
         return !continuity.isBroken();
     }
 
+    /** A broken shard takes no rows, but reads on to learn what it has lost. Only with one gateway can it use that. */
+    long readsAfter(FeedCursor cursor) {
+        return continuity.isBroken() && cursor.gateway == 0
+                ? Math.max(lossReadUpTo, cursor.fetchedSeq)
+                : cursor.fetchedSeq;
+    }
+
     private void check(Settlements.Row row) {
-        OperationRef ref = row.type().isLateFact() ? null : references.parse(row.reference());
-        if (ref != null && books.ownership().owns(ref.owner()) && books.neverMeant(ref)) {
+        OperationRef ref = references.parse(row.reference());
+        if (ref != null && row.type() != Movement.Type.CAPTURE && undone.size() < MAX_UNDONE) {
+            undone.add(ref.owner());
+        }
+        if (ref != null && !row.type().isLateFact() && books.ownership().owns(ref.owner()) && books.neverMeant(ref)) {
             continuity.refute(
                     "a gateway has settled " + references.reference(ref) + ", of which the shard knows nothing");
         }
     }
 
-    /** Callers are waiting while the verdict is imminent. After a bad one, the same rows would only come again. */
+    /** Callers are waiting while the verdict is imminent. */
     long adjust(long pauseMs) {
-        if (continuity.isBroken()) {
+        if (hasReadLoss && continuity.isBroken()) {
             return STUCK_POLL_MS;
         }
         return continuity.isImminent() ? Math.min(pauseMs, HURRIED_POLL_MS) : pauseMs;

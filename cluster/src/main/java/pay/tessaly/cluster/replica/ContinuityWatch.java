@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,8 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.PeerLink.Kind;
 import pay.tessaly.cluster.statemachine.Continuity;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
@@ -52,23 +55,34 @@ final class ContinuityWatch implements Continuity {
     private final Claim claim;
     private final LossConsent consent;
     private final Rollbacks rollbacks;
+    private final RollbackNotice notice;
     private final Shard shard;
 
     private final Map<Integer, Boolean> assuredPeers = new HashMap<>();
     private final Map<Integer, Doubt> doubts = new HashMap<>();
     private final Set<Long> settledDoubts = new HashSet<>();
     private State state = State.DOUBTED;
+    private Predicate<String> repeatable = _ -> false;
+
+    /** An assured peer's, since this replica's own may be from an old disk. */
+    private QuorumMark vouchedMark = QuorumMark.ALL_IN;
+
     private String evidence = "";
     private long doubtId;
     private long sinceMs = NEVER;
     private long ledMs = NEVER;
     private long acceptedMs = NEVER;
+
+    /** Whether it has seen for itself that a majority can't vouch for the past. Every peer that hears so falls into doubt too. */
+    private boolean knowsOfGap;
+
     private boolean hasStarted;
     private boolean mayAccept;
     private boolean isTold;
 
-    ContinuityWatch(Loop loop, PeerLink link, ShardLog log, Claim claim, Replicas.Shared shared, Shard shard) {
-        this.loop = loop;
+    ContinuityWatch(Reactor reactor, PeerLink link, ShardLog log, Claim claim, Replicas.Shared shared, Shard shard) {
+        loop = reactor.loop();
+        notice = new RollbackNotice(reactor, shard.id());
         this.link = link;
         this.log = log;
         this.claim = claim;
@@ -86,30 +100,32 @@ final class ContinuityWatch implements Continuity {
      * Only the first call counts.
      *
      * @param isWhole whether the shard has no past, or an archive has vouched for that
-     * @param isLossAccepted whether the replica starts only because a loss was accepted
      */
-    void start(boolean isWhole, boolean isLossAccepted) {
+    void start(boolean isWhole, RestartRule passed) {
         if (hasStarted) {
             return;
         }
         hasStarted = true;
-        if (isWhole) {
-            state = State.ASSURED;
-        } else if (isLossAccepted) {
+        if (passed.hasAcceptedLoss() && !isWhole) {
             accept();
+        } else if (isWhole || areEnoughAssured()) {
+            state = State.ASSURED;
         } else {
-            doubt();
+            doubt(passed.restsOnReports());
         }
     }
 
     /** A peer that is given up may have made commits that only old disks had too. */
     void onForcedStart() {
+        assuredPeers.clear();
         if (isAssured()) {
-            doubt();
+            doubt(true);
         }
     }
 
-    private void doubt() {
+    private void doubt(boolean isFirstHand) {
+        knowsOfGap = isFirstHand;
+        vouchedMark = QuorumMark.ALL_IN;
         state = State.DOUBTED;
         sinceMs = loop.nowMs();
         doubtId = claim.number() + sinceMs;
@@ -149,6 +165,10 @@ final class ContinuityWatch implements Continuity {
         if (state == State.ACCEPTED) {
             acceptedMs = hasLeader ? acceptedMs : nowMs;
             state = nowMs - acceptedMs > WORD_STANDS_MS ? State.ASSURED : state;
+        }
+        notice.tick();
+        if (leads && state != State.DOUBTED) {
+            notice.keep(isBroken(), rollbacks.lastRunMs());
         }
         mayAccept &= isWatched();
         long patienceMs = mayAccept ? WATCHED_MS : OVERDUE_MS;
@@ -190,21 +210,24 @@ final class ContinuityWatch implements Continuity {
     private void broadcast(State word) {
         if (claim.isRequired()) {
             link.broadcast(
-                    Kind.CONTINUITY, out -> out.choice(word).number(doubtId).text(evidence));
+                    Kind.CONTINUITY,
+                    out -> out.choice(word).number(doubtId).flag(knowsOfGap).text(evidence));
         }
     }
 
     void receive(int from, boolean isFromLeader, Decoder message) {
         State theirs = message.choice(State.ALL);
         long id = message.number();
+        // From an assured peer, that says whether it was a comparison that closed the gap.
+        boolean isGapKnown = message.flag();
         switch (theirs) {
-            case DOUBTED -> onDoubt(from, id);
+            case DOUBTED -> onDoubt(from, id, isGapKnown);
             case ASSURED -> {
                 if (id == doubtId && !isAssured()) {
                     onPeer(from, true);
                     if (isFromLeader || isAssured()) {
                         assure();
-                        ledMs = message.flag() ? loop.nowMs() : NEVER;
+                        ledMs = isGapKnown ? loop.nowMs() : NEVER;
                     }
                 }
             }
@@ -222,15 +245,15 @@ final class ContinuityWatch implements Continuity {
         }
     }
 
-    /** A replica that has run on may have lagged, so it falls into doubt with a majority. */
-    private void onDoubt(int from, long id) {
+    /** A replica that has run on may have lagged, so it falls into doubt too. */
+    private void onDoubt(int from, long id, boolean isGapKnown) {
         doubts.put(from, new Doubt(id, loop.nowMs()));
         assuredPeers.remove(from);
         long doubters = doubts.values().stream()
                 .filter(doubt -> !settledDoubts.contains(doubt.id) && loop.nowMs() - doubt.heardMs < WORD_STANDS_MS)
                 .count();
-        if (state == State.ASSURED && doubters >= shard.majority()) {
-            doubt();
+        if (state == State.ASSURED && (doubters >= shard.majority() || (isGapKnown && !settledDoubts.contains(id)))) {
+            doubt(false);
         }
         if (isAssured()) {
             link.send(
@@ -247,16 +270,27 @@ final class ContinuityWatch implements Continuity {
         }
     }
 
+    void onReport(int from, Report report) {
+        onPeer(from, report.standing().isAssured());
+        if (report.standing().isAssured()) {
+            vouchedMark = report.mark();
+        }
+    }
+
     private void onPeer(int from, boolean isAssured) {
         assuredPeers.put(from, isAssured);
-        long unsure = IntStream.range(0, shard.replicas())
-                .filter(each ->
-                        !assuredPeers.getOrDefault(each, false) && !log.mark().saysOut(each))
-                .count();
-        if (state == State.DOUBTED && hasStarted && unsure < shard.majority()) {
+        if (state == State.DOUBTED && hasStarted && areEnoughAssured()) {
             assure();
             ledMs = NEVER;
         }
+    }
+
+    private boolean areEnoughAssured() {
+        long unsure = IntStream.range(0, shard.replicas())
+                .filter(each -> !assuredPeers.getOrDefault(each, false)
+                        && !(claim.isRequired() ? vouchedMark : log.mark()).saysOut(each))
+                .count();
+        return unsure < shard.majority();
     }
 
     @Override
@@ -271,7 +305,22 @@ final class ContinuityWatch implements Continuity {
 
     @Override
     public boolean isAnyBroken() {
-        return rollbacks.exist();
+        return rollbacks.exist() || notice.isAnyPosted();
+    }
+
+    @Override
+    public long lostSinceMs() {
+        return notice.lostSinceMs();
+    }
+
+    @Override
+    public void allowRepeats(Predicate<String> ids) {
+        repeatable = ids;
+    }
+
+    @Override
+    public boolean mayTake(String id) {
+        return !isBroken() || repeatable.test(id);
     }
 
     @Override

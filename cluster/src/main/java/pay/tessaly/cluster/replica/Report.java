@@ -23,15 +23,18 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
      * @param isUnsaved whether the asker's {@link Claim} has yet to reach its disk
      * @param isOld whether its folder is known to be an old copy, and it has yet to reach its floor
      * @param committed the last entry that it knows to have committed
+     * @param isAssured see {@link ContinuityWatch}
      */
-    record Standing(boolean vouches, boolean isUnsaved, boolean isOld, LogPosition committed) implements Encodable {
+    record Standing(boolean vouches, boolean isUnsaved, boolean isOld, LogPosition committed, boolean isAssured)
+            implements Encodable {
         private static final int VOUCHES = 1;
         private static final int UNSAVED = 2;
         private static final int OLD = 3;
         private static final int COMMITTED = 4;
+        private static final int ASSURED = 5;
 
         static Standing vouching(boolean vouches) {
-            return new Standing(vouches, false, false, LogPosition.EMPTY);
+            return new Standing(vouches, false, false, LogPosition.EMPTY, false);
         }
 
         @Override
@@ -41,16 +44,18 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
                     .flag(UNSAVED, isUnsaved)
                     .flag(OLD, isOld)
                     .nested(COMMITTED, committed.equals(LogPosition.EMPTY) ? null : committed)
+                    .flag(ASSURED, isAssured)
                     .end();
         }
 
         static Standing read(Decoder in) {
-            var fields = TaggedFields.readIfAny(in, COMMITTED);
+            var fields = TaggedFields.readIfAny(in, ASSURED);
             return new Standing(
                     fields.flag(VOUCHES),
                     fields.flag(UNSAVED),
                     fields.flag(OLD),
-                    requireNonNullElse(fields.nested(COMMITTED, LogPosition::read), LogPosition.EMPTY));
+                    requireNonNullElse(fields.nested(COMMITTED, LogPosition::read), LogPosition.EMPTY),
+                    fields.flag(ASSURED));
         }
     }
 

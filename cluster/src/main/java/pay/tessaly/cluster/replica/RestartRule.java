@@ -50,6 +50,7 @@ final class RestartRule {
     private List<Integer> damaged = List.of();
     private boolean reached;
     private boolean halted;
+    private boolean restsOnReports;
     private boolean movingIn;
     private int newSeat = Shard.NO_REPLICA_ID;
     private boolean waitsForAbsent;
@@ -139,6 +140,11 @@ final class RestartRule {
         return hasPaused;
     }
 
+    /** Whether its peers' reports have let it start, and not a leader's offer or its last host. */
+    boolean restsOnReports() {
+        return restsOnReports;
+    }
+
     /** The end of the furthest log that is known, this one included. */
     LogPosition furthest() {
         return furthestReported().max(log.last());
@@ -218,6 +224,7 @@ final class RestartRule {
             if (!halted) {
                 reports.values().forEach(each -> log.raiseTerm(each.term()));
                 log.raiseTerm(log.term() + (lacksUnexcusedReport() ? FORCED_TERMS : 0));
+                restsOnReports = true;
                 floor = furthest;
             }
         } else if (!unsure && furthest.isBefore(floor)) {

@@ -8,10 +8,17 @@ import pay.tessaly.cluster.health.NodeHealth;
 /** Those of a node's shards that are known to have lost commits: see {@link ContinuityWatch}. Any thread may use it. */
 public final class Rollbacks {
     private final NodeHealth health;
+    private final long lastRunMs;
     private final Set<Integer> shards = new ConcurrentSkipListSet<>();
 
-    public Rollbacks(NodeHealth health) {
+    public Rollbacks(NodeHealth health, long lastRunMs) {
+        this.lastRunMs = lastRunMs;
         this.health = health;
+    }
+
+    /** When this node's folder was last in use before this run, or 0. */
+    long lastRunMs() {
+        return lastRunMs;
     }
 
     boolean exist() {

@@ -104,7 +104,7 @@ final class Voter implements Consensus.Owner {
         forks = new ForkWatch(reactor, replica, log, shardId);
         offers = new FloorOffers(log);
         mending = new LogMending(reactor, log, claim, shardId, replica::copyFrom);
-        continuity = new ContinuityWatch(reactor.loop(), peers, log, claim, shared, shard);
+        continuity = new ContinuityWatch(reactor, peers, log, claim, shared, shard);
         if (accepted != null) {
             continuity.allowLoss();
         }
@@ -184,7 +184,7 @@ final class Voter implements Consensus.Owner {
     private void startIfAllowed() {
         if (consensus == null && stateMachine != null && rule.mayStart() && !peers.isReplaced() && claim.holds()) {
             consensus = new Consensus(replicaId, shard().replicas(), reactor.loop(), log, this);
-            continuity.start(isKnownWhole(), rule.hasAcceptedLoss());
+            continuity.start(isKnownWhole(), rule);
             if (hasTakenPart) {
                 // The directory's report would go on naming a leader that has just died.
                 reactor.view().witness(shardId, Shard.NO_REPLICA_ID);
@@ -413,7 +413,8 @@ final class Voter implements Consensus.Owner {
         rule.whenReportable(() -> {
             boolean vouches = rule.hasReachedFloor();
             Report.Standing standing = claim.isRequired()
-                    ? new Report.Standing(vouches, !log.isClaimDurable(asker), rule.isOld(), log.applied())
+                    ? new Report.Standing(
+                            vouches, !log.isClaimDurable(asker), rule.isOld(), log.applied(), continuity.isAssured())
                     : Report.Standing.vouching(vouches && archive.applies());
             probes.answer(asker, via, rule.report(nonce, isLeader(), standing));
         });
@@ -450,6 +451,9 @@ final class Voter implements Consensus.Owner {
         Shard.Move switched = shard().switchedMove();
         rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
         rule.setSeatForced(switched != null && switched.ticket() == 0);
+        if (claim.isRequired() && !rule.mayStart()) {
+            continuity.onReport(from, report);
+        }
         rule.onReport(from, report, hasPast());
         halt.onReport(rule, shard(), archive.applies());
         startIfAllowed();

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.statemachine;
 
+import java.util.function.Predicate;
+
 /**
  * Whether a shard is known to have all that it ever confirmed. After a majority of its replicas have started together, no peer can
  * say so, since all those disks may be old copies. The leader's role must then compare the shard with a record outside the cluster.
@@ -12,6 +14,15 @@ public interface Continuity {
 
     /** Whether that is so of any shard on this node. What that one owed to this one is then lost too. */
     boolean isAnyBroken();
+
+    /** For a broken shard, a time of day before all that it has lost. */
+    long lostSinceMs();
+
+    /** Whether new work may be begun under this id. A broken shard may have done it already. */
+    boolean mayTake(String id);
+
+    /** Names the ids whose work does no harm if a broken shard does it again. */
+    void allowRepeats(Predicate<String> ids);
 
     /** Whether the comparison has only just begun, so that callers can sit it out. */
     boolean isImminent();

@@ -18,6 +18,10 @@ public final class LostCommits {
         return proved != null || leader.continuity().isAssured() ? proved : POSSIBLE;
     }
 
+    public static @Nullable Answer refusalOfCheckout(Leader leader, String id) {
+        return leader.continuity().mayTake(id) ? null : PROVED;
+    }
+
     public static @Nullable Answer refusalIfProved(Leader leader) {
         return leader.continuity().isAnyBroken() ? PROVED : null;
     }

@@ -67,8 +67,9 @@ public final class ShardAdmission {
     }
 
     public @Nullable Answer checkout(String id, Order order, GatewayBudget gateway) {
-        if (redeem(id)) {
-            return null;
+        Answer loss = LostCommits.refusalOfCheckout(leader, id);
+        if (loss != null || redeem(id)) {
+            return loss;
         }
         if (!order.needsCard()) {
             return admitWithoutCalls(true);

@@ -62,6 +62,7 @@ public final class GatewayScheduler {
     private final Set<InFlightCall> polled = new HashSet<>();
     private final CallCounts counts = new CallCounts();
     private GatewayHealth.Sightings seen = new GatewayHealth.Sightings();
+    private long keyTtlMs;
     private boolean reportDue;
     private long safeWindowMs;
     private int open;
@@ -96,6 +97,7 @@ public final class GatewayScheduler {
     }
 
     private void setKeyTtl(long keyTtlMs) {
+        this.keyTtlMs = keyTtlMs;
         long windowMs = gateway.profile().replayWindowMs(keyTtlMs);
         if (windowMs <= 0 && windowMs != safeWindowMs) {
             LOG.warn(
@@ -120,6 +122,10 @@ public final class GatewayScheduler {
 
     public GatewayHealth health() {
         return health;
+    }
+
+    public long keyTtlMs() {
+        return keyTtlMs;
     }
 
     public int place() {

@@ -16,6 +16,9 @@ public final class GatewayTime {
     /** A starting node serves nobody while it waits for a witness, so it soon asks again. */
     private static final long STARTING_PAUSE_MS = 500;
 
+    /** Well within the error that a witness may have. */
+    private static final long TIMEOUT_MS = 30_000;
+
     private static final long NO_DATE = -1;
 
     /** A date is cut to the second. */
@@ -24,14 +27,17 @@ public final class GatewayTime {
     private final Loop loop;
     private final ClusterClock clock;
     private final List<HttpGateway.Endpoint> gateways;
-    private final Request request;
+    private final Request firstRow;
+    private final Request search;
+    private int asked;
     private long nextAskMs = Long.MIN_VALUE;
 
     public GatewayTime(Loop loop, ClusterClock clock, List<HttpGateway.Endpoint> gateways, String key) {
         this.loop = loop;
         this.clock = clock;
         this.gateways = gateways;
-        request = HttpSettlements.request(0, 1, key);
+        firstRow = HttpSettlements.request(0, 1, key);
+        search = HttpSettlements.get("/v1/operations?reference=time", key);
     }
 
     public void start() {
@@ -40,8 +46,11 @@ public final class GatewayTime {
 
     private void askIfWanted() {
         if (clock.wantsWitness() && loop.nowMs() >= nextAskMs) {
-            nextAskMs = loop.nowMs() + (clock.isChecked() ? RUNNING_PAUSE_MS : STARTING_PAUSE_MS);
-            gateways.forEach(gateway -> gateway.send(request, ClusterClock.TOLERANCE_MS, this::hear));
+            long pauseMs = Math.min(STARTING_PAUSE_MS * (1 + asked), RUNNING_PAUSE_MS);
+            nextAskMs = loop.nowMs() + (clock.isChecked() ? RUNNING_PAUSE_MS : pauseMs);
+            // The feed is often an adapter's slowest call, and may hang while the others work.
+            Request request = ++asked % 3 == 0 ? search : firstRow;
+            gateways.forEach(gateway -> gateway.send(request, TIMEOUT_MS, this::hear));
         }
     }
 

@@ -189,7 +189,7 @@ public final class HttpSettlements implements Settlements {
         }
     }
 
-    private static Request get(String target, String key) {
+    static Request get(String target, String key) {
         return Request.get(target, Headers.of("authorization", "Bearer " + key));
     }
 

@@ -88,9 +88,11 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
 
     /** Whether no leader that had only this shard's commits can have made this call. */
     default boolean neverMeant(OperationRef ref) {
+        Step reversal = ref.kind() == OperationRef.Kind.REVERSAL ? stepOf(ref) : null;
         boolean hasOwnSaga = ref.kind() == OperationRef.Kind.REFUND || ref.kind() == OperationRef.Kind.PAYOUT;
         return shard().find(hasOwnSaga ? Saga.key(ref.owner(), ref.part()) : ref.owner()) == null
-                || isUnaskedCapture(ref);
+                || isUnaskedCapture(ref)
+                || (reversal != null && reversal.isUnused());
     }
 
     default boolean isUnaskedCapture(OperationRef ref) {

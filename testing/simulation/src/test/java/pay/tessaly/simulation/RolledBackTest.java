@@ -7,9 +7,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.fault.Probe;
@@ -30,8 +32,11 @@ class RolledBackTest {
     private static final String PAYOUT = "{\"currency\": \"GBP\", \"amount\": 90}";
 
     private final Timeline time = new Timeline(1, null);
-    private final Shape shape =
-            Shape.small(time).withNodes(3, 0).withShards(1, 1).withLogSegmentBytes(1 << 20);
+    private final Shape shape = Shape.small(time)
+            .withNodes(3, 0)
+            .withShards(1, 1)
+            .withLogSegmentBytes(1 << 20)
+            .withKeyTtlMs(86_400_000);
     private World world = new World(time, shape);
 
     @ParameterizedTest
@@ -76,6 +81,62 @@ class RolledBackTest {
         restartOn(old);
 
         assertThat(statusesOf(world, "GET", SALE, "")).doesNotContain(404);
+    }
+
+    @Test
+    void norTwoThatTheThirdHearsOneAfterTheOther() {
+        List<MemoryDisk> old = copyAfterASale();
+        world.client().await("PUT", SALE + "1?wait=9", Probe.CHECKOUT);
+        Machine lagging = world.machine("n2");
+        dropBetween(lagging, world.machines());
+        time.passMs(2000);
+        trade(world.machine("n0"));
+        restartOn(old.subList(0, 2));
+        time.passMs(2000);
+
+        dropBetween(lagging, List.of(world.machine("n1")));
+
+        assertRefusals();
+    }
+
+    private void dropBetween(Machine one, List<Machine> others) {
+        world.wires()
+                .censorWith((from, to, packet) -> Censor.without(
+                        packet, _ -> (from == one && others.contains(to)) || (to == one && others.contains(from))));
+    }
+
+    @Test
+    void aLedgerOnOtherNodesHearsOfALostRefund() {
+        world = new World(time, shape.withNodes(9, 0));
+        List<MemoryDisk> old = copyAfterASale();
+        Placement placement = world.placement().orElseThrow();
+        assertThat(placement
+                        .shard(1)
+                        .involves(placement.shard(2).node(placement.shard(2).preferred())))
+                .isFalse();
+        world.client().await("PUT", SALE + "0/refunds/r?wait=9", "{\"seller\": \"probe\", \"amount\": 100}");
+        restartOn(old);
+        time.passMs(10_000);
+
+        assertThat(statusesOf(world, "PUT", PAYOUTS + "p", PAYOUT)).containsExactly(503);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"86400000, false, true", "86400000, true, false", "40000, false, false"})
+    void aLostOrderIsTakenAgainOnlyIfItsKeysWillReplayAllThatHappened(
+            long keyTtlMs, boolean wasRefunded, boolean isTaken) {
+        world = new World(time, shape.withKeyTtlMs(keyTtlMs));
+        List<MemoryDisk> old = copyAfterASale();
+        trade(world.machine("n0"));
+        if (wasRefunded) {
+            world.client().await("PUT", SALE + "/refunds/r?wait=9", "{\"seller\": \"probe\", \"amount\": 5}");
+        }
+        int operations = world.gateway().operations().size();
+        restartOn(old);
+        time.passMs(45_000);
+
+        assertThat(statusesOf(world, "PUT", SALE + "?wait=9", Probe.CHECKOUT)).containsExactly(isTaken ? 200 : 503);
+        assertThat(world.gateway().operations()).hasSize(operations);
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.HttpDates;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
@@ -37,6 +39,27 @@ class UnwitnessedTimeTest {
         Instant now = Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + WEEK_MS);
         world.client().await("PUT", "/v1/cluster/time", "{\"now\":\"" + now + "\"}");
         assertThat(time.passUntil(this::isLed, 5000)).isTrue();
+    }
+
+    /** The stop was real, and one of the gateway's calls says so, slowly. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/settlements", "/v1/operations"})
+    void aSlowGatewayIsAWitnessToo(String answered) {
+        world.found();
+        time.passMs(3000);
+        world.machines().forEach(Machine::kill);
+        time.passMs(600_000);
+        world.gateway().delayIntercepted(2500);
+        world.gateway()
+                .intercept(request -> request.target().startsWith(answered)
+                        ? new Response(
+                                503,
+                                Headers.of("date", HttpDates.format(Timeline.EPOCH_MS + time.nowMs())),
+                                Response.NO_ANSWER.body())
+                        : Response.NO_ANSWER);
+        world.machines().forEach(Machine::start);
+
+        assertThat(time.passUntil(this::isLed, 15_000)).isTrue();
     }
 
     private boolean isLed() {

@@ -1,0 +1,46 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.Map;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/** The setting by which a shard that has lost commits tells all others. Its value is a time before all that was lost. */
+final class RollbackNotice {
+    private static final String PREFIX = "rollback/";
+    private static final long WRITE_EVERY_MS = 1000;
+
+    private final Reactor reactor;
+    private final String name;
+    private long nextWriteMs = Long.MIN_VALUE;
+    private Map<String, String> posted = Map.of();
+
+    RollbackNotice(Reactor reactor, int shard) {
+        this.reactor = reactor;
+        name = PREFIX + shard;
+    }
+
+    void tick() {
+        posted = reactor.view().newest().settingsUnder(PREFIX);
+    }
+
+    boolean isAnyPosted() {
+        return !posted.isEmpty();
+    }
+
+    /** The earliest that any shard has posted, or 0. */
+    long lostSinceMs() {
+        return posted.values().stream().mapToLong(Long::parseLong).min().orElse(0);
+    }
+
+    /** For the shard's leader. */
+    void keep(boolean isBroken, long lostSinceMs) {
+        long nowMs = reactor.loop().nowMs();
+        if (isBroken != posted.containsKey(name) && nowMs >= nextWriteMs) {
+            nextWriteMs = nowMs + WRITE_EVERY_MS;
+            var change = new DirectoryCommand.Configure(
+                    reactor.loop().random().nextLong(), name, isBroken ? Long.toString(lostSinceMs) : "");
+            reactor.router().write(Shard.DIRECTORY_ID, change, _ -> {});
+        }
+    }
+}
