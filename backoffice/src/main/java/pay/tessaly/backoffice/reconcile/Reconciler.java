@@ -276,7 +276,10 @@ final class Reconciler implements Duty {
             long nowMs = reactor.loop().nowMs();
             cursor.dueMs = nowMs + rollback.adjust(FeedSource.pauseMs(batch, afterSeq));
             FeedSlice slice = batch == null ? null : batch.sliceOf(self);
-            if (slice != null && rollback.passes(cursor, slice) && afterSeq == cursor.fetchedSeq) {
+            if (slice != null
+                    && (isKnown(cursor.gateway) || !leader.continuity().isWatched())
+                    && rollback.passes(cursor, slice, () -> context.feeds().get(cursor.gateway))
+                    && afterSeq == cursor.fetchedSeq) {
                 cursor.problem = slice.problem();
                 matching.take(cursor, slice, askedMs, nowMs);
                 if (!cursor.problem.isEmpty() && roster().isRetired(cursor.gateway)) {

@@ -1,10 +1,16 @@
 package pay.tessaly.backoffice.reconcile;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.engine.gateway.References;
@@ -22,6 +28,11 @@ final class RollbackCheck {
     private static final long STUCK_POLL_MS = 2000;
     private static final int MAX_UNDONE = 100_000;
 
+    /** So few may be an adapter's mistakes, and count only if the gateway shows their operations. */
+    private static final int FEW_ROWS = 3;
+
+    private static final int DENIALS = 3;
+
     private final Continuity continuity;
     private final Books books;
     private final References references;
@@ -30,6 +41,10 @@ final class RollbackCheck {
     /** The lost checkouts that have more than captures. A repeat of one would meet its old successes, and pass for a sale. */
     private final Set<String> undone = new HashSet<>();
 
+    /** How often the gateway has said that it has no such operation. */
+    private final Map<String, Integer> disowned = new HashMap<>();
+
+    private boolean isConfirming;
     private long lossReadUpTo;
     private boolean hasReadLoss;
 
@@ -57,16 +72,22 @@ final class RollbackCheck {
     }
 
     /** Whether the rows may be taken. Those that prove a loss are left in the feed, so that the next start finds them too. */
-    boolean passes(FeedCursor cursor, FeedSlice slice) {
+    boolean passes(FeedCursor cursor, FeedSlice slice, Supplier<Settlements> gateway) {
+        List<Settlements.Row> suspects = new ArrayList<>();
         if (continuity.isWatched() && !expectsLostRows.getAsBoolean()) {
             new PackedRows(PackedRows.after(cursor.takenSeq, slice.rows()))
-                    .forEach(entry -> Evicted.interrupts(() -> check(entry.unpack())));
+                    .forEach(entry -> Evicted.interrupts(() -> check(entry.unpack(), suspects)));
+        }
+        if (suspects.size() + disowned.size() > FEW_ROWS && !suspects.isEmpty()) {
+            refuteBy(suspects.getFirst());
+        } else if (!suspects.isEmpty() && !continuity.isBroken()) {
+            confirm(suspects.getFirst(), gateway.get());
         }
         if (continuity.isBroken() && cursor.gateway == 0) {
             lossReadUpTo = Math.max(lossReadUpTo, slice.lastSeq());
             hasReadLoss |= slice.endAgeMs() != FeedSlice.NOT_AT_END;
         }
-        return !continuity.isBroken();
+        return suspects.isEmpty() && !continuity.isBroken();
     }
 
     /** A broken shard takes no rows, but reads on to learn what it has lost. Only with one gateway can it use that. */
@@ -76,15 +97,43 @@ final class RollbackCheck {
                 : cursor.fetchedSeq;
     }
 
-    private void check(Settlements.Row row) {
+    private void check(Settlements.Row row, List<Settlements.Row> suspects) {
         OperationRef ref = references.parse(row.reference());
         if (ref != null && row.type() != Movement.Type.CAPTURE && undone.size() < MAX_UNDONE) {
             undone.add(ref.owner());
         }
-        if (ref != null && !row.type().isLateFact() && books.ownership().owns(ref.owner()) && books.neverMeant(ref)) {
-            continuity.refute(
-                    "a gateway has settled " + references.reference(ref) + ", of which the shard knows nothing");
+        if (ref != null
+                && !row.type().isLateFact()
+                && books.ownership().owns(ref.owner())
+                && suspects.size() <= FEW_ROWS
+                && disowned.getOrDefault(row.movement().id(), 0) < DENIALS
+                && books.neverMeant(ref)) {
+            suspects.add(row);
         }
+    }
+
+    private void confirm(Settlements.Row row, Settlements gateway) {
+        if (isConfirming) {
+            return;
+        }
+        isConfirming = true;
+        String operation = row.movement().id();
+        gateway.readReference(
+                operation,
+                reference -> {
+                    isConfirming = false;
+                    if (reference.isEmpty()) {
+                        disowned.merge(operation, 1, Integer::sum);
+                    } else if (continuity.isWatched()) {
+                        refuteBy(row);
+                    }
+                },
+                () -> isConfirming = false);
+    }
+
+    private void refuteBy(Settlements.Row row) {
+        OperationRef ref = requireNonNull(references.parse(row.reference()));
+        continuity.refute("a gateway has settled " + references.reference(ref) + ", of which the shard knows nothing");
     }
 
     /** Callers are waiting while the verdict is imminent. */

@@ -176,6 +176,14 @@ class RolledBackTest {
     }
 
     @Test
+    void aNewClusterNeedsNoFeed() {
+        world.gateway().intercept(_ -> Response.NO_ANSWER);
+        world.found();
+
+        assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(404);
+    }
+
+    @Test
     void oneNodeAtATimeRestartsWithoutTheFeed() {
         copyAfterASale();
         world.gateway()

@@ -67,6 +67,8 @@ class DividedRunTest {
     void theRestWaitsWhilePayoutsAreStopped(String stop, String body, String go) {
         shop.call(stop.split(" ", -1)[0], stop.split(" ", -1)[1], body);
         letTheBankPay();
+        // After a restart of all nodes, payouts also wait for a feed that is too slow to read.
+        shop.gateway(1).setWeather(Weather.INSTANT);
         shop.restartAll();
         assertThat(shop.payoutsAt(2)).isEmpty();
         shop.call(go.split(" ", -1)[0], go.split(" ", -1)[1], "");
