@@ -14,8 +14,8 @@ The first try gave the event when the failure was posted. That was still too soo
 **A split** used to [announce the waiting failures that it gave away](split-in-restore-repeats-failure-events.md). From the level of 0.5 the parent hands them to the child, which announces them at the resume.
 We first tried refusing the split until the resume. The recovery then never got there, since it waits for a child that is filling, and a backup can be taken in the middle of a split.
 
-**What is left.** A request that is sent again only after the resume still has its events after its failure's.
+**The resume was too soon** for a request that is sent again only after it. Since 0.6 a failure's event follows its saga's at once, whenever that is sent again, and one with no saga waits for `recover --finish`.
 
-**Cost.** Those events wait for the resume. Afterwards, in a shard that was once restored, the event of a failure whose saga is open or unknown waits until the failure has been told.
+**Cost.** The shop hears that late of a failure whose request it never sends again.
 
-**Test.** `RestoredEventsTest.aFailureComesAfterWhatFailed`, `whichComesAfterItsSale`, and `aRefundThatNobodySendsAgainIsReturnedAtTheResume`.
+**Test.** `RestoredEventsTest.aFailureComesAfterWhatFailed`, `alsoIfThatIsSentAgainOnlyAfterTheResume`, `whichComesAfterItsSale`, and `aRefundThatNobodySendsAgainIsReturnedAtTheFinish`.

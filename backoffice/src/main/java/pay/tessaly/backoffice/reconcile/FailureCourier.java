@@ -12,6 +12,7 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.backup.BackupHold;
+import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.part.PartTag;
@@ -44,7 +45,7 @@ final class FailureCourier implements OtherShards {
 
     private List<ReconcileCommand.FailedElsewhere> untold = List.of();
     private int factsRead = -1;
-    private boolean hasResumed;
+    private boolean mayAnnounce;
     private long dueMs = Long.MIN_VALUE;
 
     FailureCourier(
@@ -70,9 +71,9 @@ final class FailureCourier implements OtherShards {
             return;
         }
         if (untold.isEmpty()) {
-            if (!hasResumed && RecoveryStage.of(reactor.view().placement()).hasResumed()) {
+            if (!mayAnnounce && areLostSagasGivenUp()) {
                 // What was told before that wasn't saved.
-                hasResumed = true;
+                mayAnnounce = true;
                 factsRead = -1;
             }
             int from = factsRead < 0 ? state.factsTold() : factsRead;
@@ -84,18 +85,26 @@ final class FailureCourier implements OtherShards {
                     .map(this::noticeOf)
                     .toList();
         }
-        if (!untold.isEmpty() || (hasResumed && state.hasInheritedFailures())) {
+        if (!untold.isEmpty() || (mayAnnounce && state.hasInheritedFailures())) {
             untold = untold.stream()
                     .filter(notice -> !deliver(
                             notice, ShardKinds.CHECKOUT, notice.failure().id()))
                     .toList();
             if (untold.isEmpty()
-                    && hasResumed
+                    && mayAnnounce
                     && Evicted.interrupts(() -> propose.accept(new ReconcileCommand.Told(factsRead)))) {
                 factsRead = -1;
                 dueMs = reactor.loop().nowMs() + PAUSE_MS;
             }
         }
+    }
+
+    /** A failure's event must follow that of its saga, for as long as a client may send that again. */
+    private boolean areLostSagasGivenUp() {
+        Placement placement = reactor.view().placement();
+        return state.books().level().atLeast(FeatureLevel.V0_6)
+                ? PayoutGate.isFinishAsked(placement)
+                : RecoveryStage.of(placement).hasResumed();
     }
 
     /** The answer to another shard's notice that can't be taken now, or null. */

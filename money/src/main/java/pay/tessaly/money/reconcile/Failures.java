@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
@@ -145,9 +146,10 @@ record Failures(Reconciliation state) implements Declines.Booker {
                 && books.shard().restoration().count() > 0;
     }
 
-    /** A restored saga gets its failure at once, and has its own event only when the ledger has answered. */
+    /** A restored saga gets its failure at once, and has its own event only when the ledger has answered. From V0_6 the failure's is held for that anyway. */
     boolean awaitsEndOfSaga(OperationRef ref) {
         return mayAwaitSagas()
+                && !state.books().level().atLeast(FeatureLevel.V0_6)
                 && state.books()
                         .isOpen(
                                 ref.kind() == OperationRef.Kind.REFUND

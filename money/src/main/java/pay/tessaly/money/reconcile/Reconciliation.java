@@ -279,7 +279,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     }
 
     private void announce(String key, LateFact silent, String seller, long nowMs) {
-        long position = history.append(Stored.LATE_FACT, key, silent.announced(seller, nowMs));
+        long position = store(key, silent.announced(seller, nowMs));
         if (silent.shard() == shard && !silent.booked().seller().equals(seller)) {
             history.append(Stored.LATE_FACT_INDEX, numberKey(silent.number()), out -> out.number(position));
         }
@@ -398,19 +398,25 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     private void record(Booked fact, int gateway, String transfer, boolean isSilent, Funding funding, long nowMs) {
         lateFacts++;
         var listed = new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent, funding, false);
-        String key = listed.newKey(gateway, history, books.shard());
-        boolean isHeld = !isSilent
+        long position = store(listed.newKey(gateway, history, books.shard()), listed);
+        history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
+    }
+
+    private long store(String key, LateFact listed) {
+        Booked fact = listed.booked();
+        boolean isHeld = !listed.isSilent()
                 && !fact.checkout().isEmpty()
                 && books instanceof CheckoutBooks checkouts
                 && checkouts
                         .shard()
                         .heldEvents()
                         .holdIfEarly(
-                                transfer.isEmpty() ? fact.checkout() : Saga.key(fact.checkout(), transfer),
+                                listed.transfer().isEmpty()
+                                        ? fact.checkout()
+                                        : Saga.key(fact.checkout(), listed.transfer()),
                                 fact.seller(),
                                 out -> listed.write(out.text(key)));
-        long position = history.append(Stored.LATE_FACT, key, isHeld ? listed.withEventToFollow() : listed);
-        history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
+        return history.append(Stored.LATE_FACT, key, isHeld ? listed.withEventToFollow() : listed);
     }
 
     /** Follows {@link pay.tessaly.money.part.Part#upgrade}. */

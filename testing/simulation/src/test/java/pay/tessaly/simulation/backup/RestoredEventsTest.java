@@ -70,10 +70,27 @@ class RestoredEventsTest {
                 .containsExactly("a");
     }
 
+    @ParameterizedTest
+    @CsvSource({"REFUND, true", "CAPTURE, false"})
+    void alsoIfThatIsSentAgainOnlyAfterTheResume(OperationType type, boolean isSaleInBackup) {
+        Shop shop = new Shop();
+        List<String> story = lose(shop, type, isSaleInBackup);
+        shop.steps.resume("{}");
+        shop.world.time().passMs(20_000);
+        shop.order("c", "", "a");
+        if (type == OperationType.REFUND) {
+            shop.refund("c", "a", 100);
+        }
+        shop.call("DELETE", "/v1/restore", "");
+        shop.world.time().passMs(20_000);
+
+        assertThat(story(shop)).isEqualTo(story);
+    }
+
     /** Its shop may have heard of the success and not of the failure. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aRefundThatNobodySendsAgainIsReturnedAtTheResume(boolean leaderCrashes) {
+    void aRefundThatNobodySendsAgainIsReturnedAtTheFinish(boolean leaderCrashes) {
         Shop shop = new Shop();
         lose(shop, OperationType.REFUND, true);
         shop.steps.await("can_resume");
@@ -81,6 +98,7 @@ class RestoredEventsTest {
             Restarts.ofLeader(shop.world, ShardKinds.CHECKOUT, "c");
         }
         shop.steps.resume("{}");
+        shop.call("DELETE", "/v1/restore", "");
         shop.world.time().passMs(5000);
 
         assertThat(story(shop))
@@ -129,6 +147,9 @@ class RestoredEventsTest {
             shop.order("c" + sale, "", "a");
         }
         shop.steps.resume("{}");
+        if (!areSentAgain) {
+            shop.call("DELETE", "/v1/restore", "");
+        }
         shop.world.time().passMs(20_000);
         return events(shop);
     }
