@@ -2,7 +2,7 @@
 
 **Found by** a model's reading of the journal.
 
-**How it showed.** A refund meets stored errors for a quarter of an hour, and the cluster is lost. Made anew after the resume, it fails, although the gateway is well.
+**How it showed.** A refund meets a stored error under more than eight keys, and the cluster is lost. Made anew after the resume, it fails, although the gateway is well.
 
 **Cause.** The gateway rejects its new body under each key that the lost cluster used, and it skipped only eight. So did the capture of a restored leg.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Such an attempt has a number of nine digits. It waits for the level of 0.6.
 
-**Test.** `RejectedAfterRestoreTest.aRefundThatMetStoredErrorsIsMadeAnew`, with 900 s.
+**Test.** `RejectedAfterRestoreTest.howeverManyKeysItHadSpent`.

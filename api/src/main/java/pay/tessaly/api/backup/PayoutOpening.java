@@ -13,6 +13,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.AccountReader;
 import pay.tessaly.engine.gateway.EveryGateway;
@@ -24,14 +25,18 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.UsedKeys;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Transfer;
 
 /** The calls that open the {@link PayoutGate}. Each can be repeated. */
 public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gateways) {
@@ -53,10 +58,11 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
         List<OperationRef> refs = new ArrayList<>();
         for (String reference : listed) {
             OperationRef ref = references.parse(reference);
-            if (ref == null || ref.kind() != OperationRef.Kind.PAYOUT) {
+            if (ref == null || (ref.kind() != OperationRef.Kind.PAYOUT && ref.kind() != OperationRef.Kind.REFUND)) {
                 throw body.invalid(
                         "references[" + refs.size() + ']',
-                        "must be that of a payout of this cluster, as in " + references.cluster() + ":p:SELLER:ID:1");
+                        "must be that of a payout or refund of this cluster, as in " + references.cluster()
+                                + ":p:SELLER:ID:1");
             }
             refs.add(ref);
         }
@@ -83,18 +89,27 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
                                             ? new Problem(
                                                     409,
                                                     "not_shown",
-                                                    "no gateway shows the payout " + Saga.key(ref.owner(), ref.part()))
+                                                    "no gateway shows the " + Json.name(ref.kind()) + ' '
+                                                            + Saga.key(ref.owner(), ref.part()))
                                             : Problem.unavailable("a gateway's search doesn't answer"));
                             if (shown.traceStatus() == Trace.Status.DECLINED) {
                                 done.run();
                                 return;
                             }
-                            var taken =
-                                    new LedgerCommand.PayOut(ref.owner(), ref.part(), shown.currency(), shown.amount());
-                            exchange.write(
-                                    exchange.placement().owner(ShardKinds.LEDGER, ref.owner()),
-                                    ResentPayments.booking(exchange, taken, shown),
-                                    _ -> done.run());
+                            Transfer taken = ref.kind() == OperationRef.Kind.PAYOUT
+                                    ? new LedgerCommand.PayOut(
+                                            ref.owner(), ref.part(), shown.currency(), shown.amount())
+                                    : new CheckoutCommand.AskRefund(ref.owner(), ref.part(), "", shown.amount());
+                            Shard owner = exchange.placement().owner(ShardKinds.of(ref), ref.owner());
+                            Runnable save = () -> exchange.write(
+                                    owner, ResentPayments.booking(exchange, taken, shown), _ -> done.run());
+                            if (ref.kind() == OperationRef.Kind.PAYOUT) {
+                                save.run();
+                            } else {
+                                // Without its sale, a refund overstates no balance.
+                                ResentPayments.ifUnknown(
+                                        exchange, owner, new Query.Find(ref.owner(), Query.Until.NOW, 0), save, done);
+                            }
                         }));
     }
 

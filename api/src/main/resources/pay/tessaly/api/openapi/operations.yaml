@@ -208,7 +208,7 @@ calls:
     answers: {200: LostPayments}
   POST /v1/restore/pending:
     operationId: bookPendingPayouts
-    summary: Book the payouts that the providers show as pending
+    summary: Book the payouts and refunds that the providers show as pending
     description: Call it after the resume, once the gateways are named, and at least once. A payout that no gateway shows gets 409 `not_shown`.
     body: PendingPayouts
     answers: {200: PendingPayoutsBooked}

@@ -39,7 +39,7 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
             required = true,
             paramLabel = "FILE",
             description =
-                    "The reference of each payout that the providers show as pending, one a line. It may be empty, and may have others too.")
+                    "The reference of each payout and refund that the providers show as pending, one a line. It may be empty, and may have others too.")
     private Path pending;
 
     @Option(

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,7 +114,7 @@ class RejectedAfterRestoreTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "1, true", "80, false", "80, true", "900, false"})
+    @CsvSource({"1, false", "1, true", "80, false", "80, true"})
     void aRefundThatMetStoredErrorsIsMadeAnew(int failingS, boolean isFinished) {
         shop.sell("c", "a");
         shop.backUp();
@@ -128,6 +129,28 @@ class RejectedAfterRestoreTest {
         assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("succeeded");
         assertThat(shop.made(OperationType.REFUND)).hasSize(1);
         shop.assertBooksAgree();
+    }
+
+    @Test
+    void howeverManyKeysItHadSpent() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        shop.world.gateway().onCall((_, request) -> {
+            String key = request.headers().get("idempotency-key");
+            if (key != null && key.endsWith(":r:1")) {
+                IntStream.rangeClosed(2, 20)
+                        .forEach(attempt -> shop.world.gateway().repeat(request, key + ':' + attempt));
+            }
+        });
+        shop.refund("c", "a", 100);
+        restore(false);
+        shop.world.client().claimAllAreNew();
+        shop.refund("c", "a", 100);
+        shop.world.time().passMs(70_000);
+
+        assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("succeeded");
+        assertThat(shop.made(OperationType.REFUND)).hasSize(1);
     }
 
     @ParameterizedTest

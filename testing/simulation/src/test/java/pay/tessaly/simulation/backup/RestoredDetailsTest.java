@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Timeline;
 import tools.jackson.databind.JsonNode;
 
@@ -108,6 +109,27 @@ class RestoredDetailsTest {
 
         assertThat(List.of(refund("second"), refund("first")).reversed()).isEqualTo(fees);
         assertThat(shop.payable("a")).isEqualTo(payable);
+    }
+
+    @Test
+    void aPendingRefundThatNobodySendsAgainIsBookedFromTheProvidersList() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.sell("lost", "a");
+        shop.world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
+        shop.refund("c", "a", 100);
+        shop.refund("lost", "a", 100);
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        shop.steps.nameKnownGateways();
+        String list = "{\"references\": [\"%1$s:r:c:r:1\", \"%1$s:r:lost:r:1\"]}"
+                .formatted(shop.world.placement().orElseThrow().clusterName());
+        shop.steps.require("pending", list);
+        shop.steps.require("pending", list);
+
+        assertThat(shop.payable("a")).isEqualTo(900);
+        assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("pending");
+        assertThat(shop.made(OperationType.REFUND)).hasSize(2);
     }
 
     @Test
