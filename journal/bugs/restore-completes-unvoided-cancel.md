@@ -12,7 +12,7 @@ Undoing the order would refund goods that have shipped. Keeping it undecided wou
 **Fix.** A live cluster tells nobody of an undoing that the gateway's record would contradict. Such a checkout keeps its status until a void or reversal is decided, or its authorization declined (`HiddenUndoing`).
 Its cancel waits 3 s for that and then gets 504, and a capture gets 503. That covers:
 
-- a cancel, a timeout or a capture's late failure, while captures are under way;
+- a cancel, a timeout, or a capture's decline or late failure, while captures are under way;
 - the cancel of a hold with one leg, which a restore doesn't ask to have confirmed;
 - a cancel or timeout before the authorization's outcome, if an earlier leader may have sent the captures early. A leader sends none itself once it has proposed either (`EarlyCaptures.beforeGivingUp`).
 
@@ -24,9 +24,9 @@ Its cancel waits 3 s for that and then gets 504, and a capture gets 503. That co
 
 **Cost.** Those cancels take one more round trip to the gateway, and get 504 for as long as it takes no void. Those timeouts show as late. The rule waits for the level of 0.6.
 
-**What is left.** Two cases aren't hidden, and each needs the void to stay unsent until the cluster is lost. A checkout that an earlier restore reinstated shows its cancel at once, because that must be answered before the resume, when no void can leave.
-A declined capture shows at once too, and a restore takes it for a late failure if the feed also has a row for it.
+**What failed.** The first version hid nothing of a checkout that a restore had reinstated, since its cancel must be answered before the resume, when no void can leave. That left the bug to a second restore, and kept one that was hidden in the backup unanswered.
+The leader now shows every undoing before the resume, and none afterwards. Nor did it hide a declined capture, which a restore takes for a late failure if the feed has its row. And a lone leg's event came while its cancel was hidden, as `leg.pending`.
 
-**Test.** `UntracedTest.aCancelWhoseVoidNeverLeftIsNotConfirmed`, and the four that follow it.
+**Test.** `UntracedTest.aCancelWhoseVoidNeverLeftIsNotConfirmed`, and those that follow it.
 
 **With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. `compensating` is shown only once the cancel is stored, and the restored cluster finishes the undoing: `TakeOverTest.aCancelWhoseVoidNeverLeftStands`.

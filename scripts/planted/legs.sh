@@ -7,7 +7,7 @@ plant second-parcel-is-a-repeat legs checkout/PerLeg 'id.equals(known.captureId(
 plant rest-not-voided legs checkout/PerLeg 'steps.uncaptured() > 0' 'count(State.CANCELED) > 0'
 plant leg-terms-replaced legs checkout/PerLeg 'terms.equals(known.terms(leg))' 'known.terms(leg) != null'
 plant leg-shown-unposted legs api/LegView 'case CAPTURING, POSTING ->' 'case CAPTURING ->' 'case CAPTURED ->' 'case POSTING, CAPTURED ->'
-plant leg-and-whole legs checkout/Orchestrator 'action != CheckoutCommand.Action.EXPIRE' false
+plant leg-and-whole legs checkout/Orchestrator 'action == CheckoutCommand.Action.CANCEL || action == CheckoutCommand.Action.CAPTURE' false
 plant refund-as-ordered legs checkout/Refund 'checkout.sold(leg)' 'order.legs().get(leg)'
 plant leg-booked-twice legs reconcile/Booked 'legs == null || !legs.state(leg).hasEnded()' true
 plant expiry-drops-capture expiring-legs checkout/PerLeg 'if (state(leg) == State.WAITING)' 'if (state(leg).isUndecided())'

@@ -66,7 +66,7 @@ public final class LegView {
             return reversal.hasSucceeded() || reversal.isWaived() || reversal.wasDoneBefore() ? "reversed" : "captured";
         }
         if (capture.isDeclined()) {
-            return "declined";
+            return checkout.hidesUndoing() ? "pending" : "declined";
         }
         return capture.isWaived() || (capture.isUnused() && checkout.rulesOutCaptures() && !checkout.hidesUndoing())
                 ? "canceled"

@@ -16,7 +16,9 @@ public final class NoteViews {
     static void checkout(Checkout checkout, JsonBuffer json) {
         Step declined = checkout.steps().authorization();
         for (int leg = 0;
-                leg < checkout.order().legCount() && declined.declineCode().isEmpty();
+                leg < checkout.order().legCount()
+                        && !checkout.hidesUndoing()
+                        && declined.declineCode().isEmpty();
                 leg++) {
             declined = checkout.steps().capture(leg);
         }
@@ -29,7 +31,9 @@ public final class NoteViews {
     }
 
     static void leg(Checkout checkout, int leg, JsonBuffer json) {
-        declineCode(checkout.steps().capture(leg), json);
+        if (!checkout.hidesUndoing()) {
+            declineCode(checkout.steps().capture(leg), json);
+        }
         returns(checkout.returns().leg(leg), json);
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -156,9 +157,18 @@ public final class CheckoutLeader extends SagaLeader {
         if (refusal != null) {
             return new Decision.AnswerNow(refusal);
         }
+        if (command instanceof CheckoutCommand.Signal || command instanceof CheckoutCommand.CancelLeg) {
+            showUndoingBeforeResume(Objects.requireNonNull(Subjects.of(command)));
+        }
         return command instanceof CheckoutCommand.Submit submit
                 ? admitCheckout(submit)
                 : Decision.commitUnless(admitOther(command));
+    }
+
+    private void showUndoingBeforeResume(String id) {
+        if (screen.isReplaying() && orchestrator.find(id) instanceof Checkout checkout && checkout.hidesUndoing()) {
+            leader.propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.SHOW_UNDOING));
+        }
     }
 
     private @Nullable Answer redirect(@Nullable String key) {
@@ -306,6 +316,9 @@ public final class CheckoutLeader extends SagaLeader {
         if (saga instanceof Checkout checkout) {
             expiry.changed(checkout);
             earlyCaptures.changed(checkout);
+            if (checkout.hidesUndoing()) {
+                showUndoingBeforeResume(checkout.key());
+            }
             steps.changed(checkout);
             if (checkout.isFinal()) {
                 inspector.finished(checkout);

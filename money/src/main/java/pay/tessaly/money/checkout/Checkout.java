@@ -265,7 +265,10 @@ public final class Checkout implements Saga {
         } else if (step.isDeclined() && (kind == Kind.VOID || kind == Kind.REVERSAL)) {
             steps.open(kind, leg, context);
         } else if (step.isDeclined() && (kind == Kind.AUTHORIZATION || steps.perLeg == null)) {
-            giveUp(kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED, context);
+            HiddenUndoing.giveUp(
+                    this,
+                    kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED,
+                    context);
         } else if (kind == Kind.REVERSAL) {
             post(EntryKind.CAPTURE_REVERSED, leg, step, context);
         }

@@ -166,8 +166,9 @@ public sealed interface CheckoutCommand extends Command {
         EXPIRE,
         /** Only for one that waits for its shopper, so no shard below {@link FeatureLevel#V0_3} is sent it. */
         LOOK_LATER,
-        /** Only a leader proposes it, and only at {@link FeatureLevel#V0_6}. */
-        DOUBT_CAPTURES;
+        /** Only a leader proposes this and the next, and only at {@link FeatureLevel#V0_6}. */
+        DOUBT_CAPTURES,
+        SHOW_UNDOING;
 
         static final List<Action> ALL = List.of(values());
     }

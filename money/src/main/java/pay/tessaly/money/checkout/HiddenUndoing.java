@@ -15,8 +15,8 @@ public final class HiddenUndoing {
     private HiddenUndoing() {}
 
     /**
-     * For a reason that the gateway doesn't know. A restore has a hold of several legs confirmed, and knows a hold's deadline. A checkout that a
-     * restore has reinstated can't wait for its void, which leaves only after the resume.
+     * Even a declined capture is no sign, since it passes for a late failure if it has a row. A restore has a hold of several legs confirmed,
+     * and knows a hold's deadline.
      */
     static void giveUp(Checkout checkout, Reason why, Context context) {
         boolean isSingleHold = checkout.phase == Phase.HELD
@@ -24,26 +24,40 @@ public final class HiddenUndoing {
                 && checkout.order().legCount() == 1;
         checkout.mayLookWanted |= (checkout.phase == Phase.CAPTURING || isSingleHold)
                 && checkout.order().needsCard()
-                && !checkout.steps.skipsVoidKeys
                 && context.level().atLeast(FeatureLevel.V0_6);
         checkout.giveUp(why, context);
     }
 
     /** An earlier leader may have sent its captures early. This comes just before a cancel or a timeout. */
     static Verdict doubtCaptures(Checkout checkout, Context context) {
-        if (checkout.phase == Phase.AUTHORIZING && !checkout.mayLookWanted && !checkout.steps.skipsVoidKeys) {
+        if (checkout.phase == Phase.AUTHORIZING && !checkout.mayLookWanted) {
             checkout.mayLookWanted = true;
             checkout.advance(context);
         }
         return Verdict.OK;
     }
 
-    static void settled(Checkout checkout, Kind kind, Step step) {
-        boolean isSign = kind == Kind.AUTHORIZATION ? step.isDeclined() : kind != Kind.CAPTURE && !step.isOpen();
-        if (isSign && checkout.hidesUndoing() && checkout.steps.perLeg != null) {
+    /** Before a restore's resume no void leaves, and a cancel that is sent again must be answered. */
+    static Verdict showAtOnce(Checkout checkout, Context context) {
+        if (checkout.hidesUndoing()) {
+            show(checkout);
+            checkout.advance(context);
+        }
+        return Verdict.OK;
+    }
+
+    private static void show(Checkout checkout) {
+        if (checkout.hidesUndoing() && checkout.steps.perLeg != null) {
             checkout.steps.perLeg.showCancel();
         }
-        checkout.mayLookWanted &= checkout.phase == Phase.UNDOING && !isSign;
+        checkout.mayLookWanted = false;
+    }
+
+    static void settled(Checkout checkout, Kind kind, Step step) {
+        boolean isSign = kind == Kind.AUTHORIZATION ? step.isDeclined() : kind != Kind.CAPTURE && !step.isOpen();
+        if (isSign || checkout.phase != Phase.UNDOING) {
+            show(checkout);
+        }
     }
 
     public static Phase shownPhase(Checkout checkout) {

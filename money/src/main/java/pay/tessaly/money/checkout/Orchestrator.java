@@ -287,8 +287,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
 
     private static Verdict signal(Checkout checkout, CheckoutCommand.Action action, Context context) {
         if (checkout.perLeg() != null
-                && action != CheckoutCommand.Action.EXPIRE
-                && action != CheckoutCommand.Action.LOOK_LATER) {
+                && (action == CheckoutCommand.Action.CANCEL || action == CheckoutCommand.Action.CAPTURE)) {
             boolean agrees = action == CheckoutCommand.Action.CANCEL && checkout.reason() != Checkout.Reason.NONE;
             return agrees ? Verdict.OK : Verdict.CAPTURED_PER_LEG;
         }
@@ -297,6 +296,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CAPTURE -> checkout.capture(context);
             case EXPIRE -> checkout.expire(context);
             case LOOK_LATER -> checkout.lookLater(context);
+            case SHOW_UNDOING -> HiddenUndoing.showAtOnce(checkout, context);
             case DOUBT_CAPTURES -> HiddenUndoing.doubtCaptures(checkout, context);
         };
     }

@@ -72,8 +72,9 @@ class RestoredHoldsTest {
         shop.restoreAndPromote();
         shop.steps.resume("{}");
         shop.refuse("/v1/voids", 502);
+        shop.post("c/confirm");
 
-        assertThat(shop.post("c/cancel").text("status")).isEqualTo("compensating");
+        assertThat(shop.postOnce("c/cancel").text("detail")).contains("yet to confirm the void");
         shop.world.time().passMs(10_000);
 
         assertThat(shop.world.machines())

@@ -298,6 +298,35 @@ class UntracedTest {
         assertThat(shop.post("c/cancel").text("reason")).isEqualTo("canceled");
     }
 
+    @Test
+    void norIsADeclinedCapture() {
+        shop.refuse("/v1/voids", 502);
+        Reply order = shop.call(
+                "PUT",
+                "/v1/checkouts/c?wait=5",
+                OTHER_CARD.replace("tok_other", "tok_decline_capture").replace("manual", "automatic"));
+
+        assertThat(order.body().findValuesAsString("status")).containsExactly("authorized", "pending");
+        assertThat(order.body().findValue("decline_code")).isNull();
+    }
+
+    @Test
+    void aRestoredClusterConfirmsACancelWithoutItsVoidOnlyUntilTheResume() {
+        List.of("hidden", "resent", "later").forEach(id -> shop.order(id, Shop.MANUAL, "a"));
+        takeNoWrites(shop);
+        shop.postOnce("hidden/cancel");
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+
+        assertThat(shop.post("hidden/cancel").text("status")).isEqualTo("compensating");
+        assertThat(shop.post("resent/legs/a/cancel").text("status")).isEqualTo("compensating");
+        shop.steps.resume("{}");
+        takeNoWrites(shop);
+        shop.post("later/confirm");
+        assertThat(shop.postOnce("later/cancel").status()).isEqualTo(504);
+    }
+
     static Reply cancelWhileTheGatewayTakesNoWrites(Shop shop) {
         shop.backUp();
         shop.world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 1500, \"p99\": 1500}}"));
