@@ -141,7 +141,11 @@ class LeaderChangeTest {
                 .censorWith((_, to, packet) ->
                         Censor.without(packet, each -> to == asked && each.type() == Message.Type.ANSWER));
         time.passMs(600);
-        leader().resetConnections();
+        // Only the routers hear of it, or an election would send the wait again anyway.
+        String address = leader().member().address();
+        asked.node()
+                .reactors()
+                .forEach(each -> each.loop().execute(() -> each.router().onConnectionClosed(address)));
         world.wires().censorWith((_, _, packet) -> packet);
         assertThat(replies).isEmpty();
         time.passMs(1000);
