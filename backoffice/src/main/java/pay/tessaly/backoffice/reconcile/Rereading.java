@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.engine.gateway.FeedRows;
+import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
 import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.References;
@@ -89,7 +91,7 @@ final class Rereading {
         OperationRef ref = references.parse(row.reference());
         if (ref != null
                 && !row.type().isLateFact()
-                && row.type().failure() == Movement.Type.failureOf(ref.kind())
+                && Movement.Type.failureOf(ref.kind()) != null
                 && !failed.contains(row.seq())) {
             unread.add(() -> read(row, ref));
         }
@@ -97,22 +99,34 @@ final class Rereading {
 
     private void read(Settlements.Row row, OperationRef ref) {
         unanswered++;
-        gateway.gateway().readAny(ref, row.movement().id(), answer -> {
+        gateway.gateway().readWithTerms(ref, row.movement().id(), (answer, shown) -> {
             unanswered--;
             pace(answer);
             if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
-                untold.put(
-                        FailureRow.commandFor(
-                                new Settlements.Row(
-                                        FailureRows.BY_READING, row.movement().failure(), row.reference()),
-                                ref,
-                                noted),
-                        ref);
-                if (failed.size() < MOST_KEPT) {
-                    failed.add(row.seq());
-                }
+                tell(row, ref, shown.getFirst());
             }
         });
+    }
+
+    /** The row's own terms may be wrong. */
+    private void tell(Settlements.Row row, OperationRef ref, GatewayOperation declined) {
+        Movement settled = FeedRows.movement(
+                declined.id(),
+                declined.type(),
+                declined.currency(),
+                Long.toString(declined.amount()),
+                declined.parent());
+        if (settled.type().failure() != null) {
+            untold.put(
+                    FailureRow.commandFor(
+                            new Settlements.Row(FailureRows.BY_READING, settled.failure(), row.reference()),
+                            ref,
+                            noted),
+                    ref);
+            if (failed.size() < MOST_KEPT) {
+                failed.add(row.seq());
+            }
+        }
     }
 
     private void pace(GatewayResult answer) {

@@ -48,5 +48,10 @@ public interface Gateway {
     void read(GatewayCall call, String operation, Consumer<GatewayResult> then);
 
     /** Like {@link #read}, whatever the terms. An operation of another reference or type gives {@code REFERENCE_TAKEN}. */
-    void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then);
+    default void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then) {
+        readWithTerms(ref, operation, (answer, _) -> then.accept(answer));
+    }
+
+    /** Like {@link #readAny}. It also gives the operation, if it shows one. */
+    void readWithTerms(OperationRef ref, String operation, BiConsumer<GatewayResult, List<GatewayOperation>> then);
 }

@@ -332,18 +332,21 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void readAny(OperationRef ref, String operation, Consumer<GatewayResult> then) {
+    public void readWithTerms(
+            OperationRef ref, String operation, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
+        List<GatewayOperation> shown = new ArrayList<>(1);
         Function<byte[], GatewayResult> reader = body -> {
             GatewayOperation found = HttpAnswers.operation(body);
             if (!found.id().equals(operation)) {
                 return GatewayResult.Nothing.MISMATCH;
             }
+            shown.add(found);
             return found.reference().equals(references.reference(ref))
                             && found.type().equals(GatewayOperation.typeOf(ref.kind()))
                     ? found.gatewayResult()
                     : GatewayResult.Nothing.REFERENCE_TAKEN;
         };
-        get(ref, pathOf(operation), reader, then);
+        get(ref, pathOf(operation), reader, answer -> then.accept(answer, answer.isOperation() ? shown : List.of()));
     }
 
     /** In a path, a plus is no space. */

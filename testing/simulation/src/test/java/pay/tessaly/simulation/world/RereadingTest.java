@@ -65,6 +65,17 @@ class RereadingTest extends DoubtWorld {
     }
 
     @Test
+    void aFailureHasItsOperationsAmountThoughItsRowIsWrong() {
+        String feed = world.gateway().settlements().replace(",USD,1000,", ",USD,990,");
+        world.gateway().intercept(request -> pageOf(feed, request));
+
+        failSilently(made(OperationType.CAPTURE).toArray(OperationRecord[]::new));
+        time.passMs(59_000);
+
+        assertThat(lateFacts()).containsExactly("capture_failure", "capture_failure");
+    }
+
+    @Test
     void anOldOperationIsReadTooAtALimitedPace() {
         sell(100);
         failSilently(made(OperationType.CAPTURE).getFirst());
