@@ -128,7 +128,7 @@ That is read once the lost cluster's last request must show, 65 s after the prom
 | A void or refund that undid it | `compensated`, with the reason in that call's metadata. Release 0.1.0 wrote none, so those that it undid read `canceled` |
 | A capture for every leg | `completed`, or with `timeout_s` counted anew if one is still pending. One that has failed or been charged back since is booked as a late fact |
 | Captures of single legs | Sold for those, with their own amount, fee and tax. A leg whose capture was asked for and never made is `declined` |
-| Only a hold or a challenge, which is all that was asked for | Still waiting. A hold that is sent again counts its seven days anew |
+| Only a hold, or a challenge that the backup has, which is all that was asked for | Still waiting. A hold that is sent again counts its seven days anew |
 | Less than was asked for, or nothing | Undone, as `timed_out` unless the gateway declined it. Its void and refunds leave after the resume |
 
 A hold in the backup is looked up only when a call, its deadline or a row of the feed concerns it, also after `--finish`. So the first call on it gets 503.

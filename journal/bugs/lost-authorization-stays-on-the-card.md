@@ -13,6 +13,6 @@
 | At the resume, or with the pending payouts | A late repeat of the order could take the hold up while its void is on its way, and read `authorized`. That needs a record of the refusal in the shard |
 | **At the finish** | No repeat is searched for any more, so nothing races, and nothing is stored |
 
-**Cost.** The money stays reserved until the finish. Each open authorization takes one read of its shard, and each lost one a search and a void, 20 at a time.
+**Cost.** The money stays reserved until the finish. Each open authorization takes one read of its shard, and each lost one a search and a void, [one at a time](finish-never-voids-at-a-rate-limit.md).
 
 **Test.** `UntracedTest.aLostHoldThatNobodySendsAgainIsVoided`.

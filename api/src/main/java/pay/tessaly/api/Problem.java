@@ -152,6 +152,7 @@ public final class Problem extends RuntimeException {
                         409,
                         "order_unknown",
                         "the restore lost whether this came before a win of its dispute; give `disputed`, the amount that was still disputed when it was first made");
+            case AWAITS_GATEWAY -> unavailable("the checkout's outcome waits for the gateway; send this again");
             case HOLD_IN_DOUBT ->
                 new Problem(
                         409,

@@ -106,43 +106,53 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
         if (refs.size() > MAX_LISTED) {
             throw body.invalid("references", "must be at most " + MAX_LISTED);
         }
-        int[] voided = {0};
+        List<OperationRef> lost = new ArrayList<>();
         Fanout.forEach(
                 refs,
-                (ref, next) -> findIfLost(exchange, ref, holds -> {
-                    voided[0] += holds.size();
-                    Fanout.forEach(holds, (hold, done) -> send(exchange, ref.owner(), hold, done), next);
+                (ref, next) -> ifUnknown(exchange, ref.owner(), next, () -> {
+                    lost.add(ref);
+                    next.run();
                 }),
-                () -> exchange.json(200, json -> json.writeNumberProperty("voided", voided[0])));
+                () -> releaseFirst(exchange, lost));
+    }
+
+    /** Only one, so that no rate limit can make a call fail again and again. The answer names the others. */
+    private void releaseFirst(Exchange exchange, List<OperationRef> lost) {
+        var references = new References(exchange.placement().clusterName());
+        List<String> left = lost.stream().skip(1).map(references::reference).toList();
+        Consumer<List<GatewayOperation>> release = holds -> Fanout.forEach(
+                holds,
+                (hold, done) -> send(exchange, lost.getFirst().owner(), hold, done),
+                () -> exchange.json(
+                        200,
+                        json -> json.writeNumberProperty("voided", holds.size()).writePOJOProperty("left", left)));
+        if (lost.isEmpty()) {
+            release.accept(List.of());
+        } else {
+            findIfLost(exchange, lost.getFirst(), release);
+        }
     }
 
     /** A checkout is saved before its authorization leaves, so one that is still unknown after the search didn't make what that shows. */
     private void findIfLost(Exchange exchange, OperationRef ref, Consumer<List<GatewayOperation>> then) {
-        Runnable none = () -> then.accept(List.of());
-        ifUnknown(
-                exchange,
-                ref.owner(),
-                none,
-                () -> new EveryGateway(gateways.apply(exchange.reactor()), true)
-                        .search(
-                                ref,
-                                (result, found) -> exchange.run(() -> {
-                                    if (found.isEmpty()) {
-                                        throw result == GatewayResult.Nothing.NOT_FOUND
-                                                ? new Problem(
-                                                        409,
-                                                        "not_shown",
-                                                        "no gateway shows an authorization of " + ref.owner())
-                                                : Problem.unavailable("a gateway's search doesn't answer");
-                                    }
-                                    ifUnknown(
-                                            exchange,
-                                            ref.owner(),
-                                            none,
-                                            () -> then.accept(found.stream()
-                                                    .filter(each -> each.traceStatus() != Trace.Status.DECLINED)
-                                                    .toList()));
-                                })));
+        new EveryGateway(gateways.apply(exchange.reactor()), true)
+                .search(
+                        ref,
+                        (result, found) -> exchange.run(() -> {
+                            if (found.isEmpty()) {
+                                throw result == GatewayResult.Nothing.NOT_FOUND
+                                        ? new Problem(
+                                                409, "not_shown", "no gateway shows an authorization of " + ref.owner())
+                                        : Problem.unavailable("a gateway's search doesn't answer");
+                            }
+                            ifUnknown(
+                                    exchange,
+                                    ref.owner(),
+                                    () -> then.accept(List.of()),
+                                    () -> then.accept(found.stream()
+                                            .filter(each -> each.traceStatus() != Trace.Status.DECLINED)
+                                            .toList()));
+                        }));
     }
 
     private static void ifUnknown(Exchange exchange, String id, Runnable ifKnown, Runnable then) {

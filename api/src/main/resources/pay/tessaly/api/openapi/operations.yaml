@@ -228,7 +228,7 @@ calls:
     answers: {200: OpenHolds}
   POST /v1/restore/holds:
     operationId: voidLostHolds
-    summary: Void those of these authorizations whose checkouts a finished restore has lost
+    summary: Void one of these authorizations whose checkout a finished restore has lost
     body: HoldReferences
     answers: {200: HoldsVoided}
   DELETE /v1/restore:
@@ -570,9 +570,10 @@ schemas:
       references: {type: array, minItems: 1, maxItems: 100, items: {type: string}}
   HoldsVoided:
     type: object
-    required: [voided]
+    required: [voided, left]
     properties:
       voided: {$ref: Count}
+      left: {type: array, items: {type: string}, description: The other lost ones. Send each again.}
   OldNodes:
     type: object
     description: Exactly one of the two.

@@ -8,7 +8,7 @@ import tools.jackson.databind.JsonNode;
 /** Has a cluster whose restore is finished void the authorizations of the orders that it lost. Each method returns how many it voided. */
 record HoldVoiding(Remote remote) {
     private static final String HOLDS = "/v1/restore/holds";
-    private static final int REFERENCES_A_CALL = 20;
+    private static final int REFERENCES_A_CALL = 100;
 
     /** Goes by the gateways' own lists. */
     int ofAllOpen() throws InterruptedException {
@@ -34,10 +34,16 @@ record HoldVoiding(Remote remote) {
         for (List<String> some : references.stream()
                 .gather(Gatherers.windowFixed(REFERENCES_A_CALL))
                 .toList()) {
-            voided += remote.call("POST", HOLDS, Remote.fields("references", some))
-                    .path("voided")
-                    .asInt();
+            JsonNode answer = release(some);
+            voided += answer.path("voided").asInt();
+            for (JsonNode lost : answer.path("left")) {
+                voided += release(List.of(lost.asString())).path("voided").asInt();
+            }
         }
         return voided;
+    }
+
+    private JsonNode release(List<String> references) throws InterruptedException {
+        return remote.call("POST", HOLDS, Remote.fields("references", references));
     }
 }

@@ -40,7 +40,9 @@ public final class NodeAccess {
             Destination destination = destination();
             Connection connection = new Connection(destination.urls(), destination.key(), RETRIES)
                     .actingFor(variable("TPAY_ACTOR").orElse(""));
-            return new Remote(variable("TPAY_ERA").map(connection::inEra).orElse(connection));
+            // An empty one is that before the first restore.
+            String era = System.getenv("TPAY_ERA");
+            return new Remote(era == null ? connection : connection.inEra(era.strip()));
         } catch (IllegalArgumentException e) {
             throw CommandFailure.misuse(String.valueOf(e.getMessage()));
         }

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class RecoverCommandTest {
     @Test
     void aPromotionWaitsForFeedsThatMakeProgress() throws IOException, InterruptedException {
         List<Instant> asked = new CopyOnWriteArrayList<>();
-        String said = run("promote", exchange -> {
+        String said = run("promote", 0, exchange -> {
             asked.add(Instant.now());
             if (asked.getLast().isAfter(asked.getFirst().plusSeconds(22))) {
                 StubNode.answer(exchange, 200, "{\"stage\": \"live\"}");
@@ -73,24 +74,33 @@ class RecoverCommandTest {
         assertThat(said).contains("is the live one");
     }
 
-    private static String recover(HttpHandler cluster) throws IOException, InterruptedException {
-        return run("recover", cluster);
+    @Test
+    void aCommandKeepsTheEmptyEraOfAClusterThatWasNeverRestored() throws IOException, InterruptedException {
+        List<String> eras = new CopyOnWriteArrayList<>();
+        run("payout create s p --currency=USD --amount=5", 1, exchange -> {
+            eras.add(String.valueOf(exchange.getRequestHeaders().getFirst("Tpay-Era")));
+            exchange.getResponseHeaders().add("Tpay-Era", "second");
+            exchange.getResponseHeaders().add("Tpay-New-Within-Ms", "3600000");
+            StubNode.answer(exchange, 409, "{\"code\": \"old_era\"}");
+        });
+
+        assertThat(eras).containsOnly("null");
     }
 
-    private static String run(String name, HttpHandler cluster) throws IOException, InterruptedException {
+    private static String recover(HttpHandler cluster) throws IOException, InterruptedException {
+        return run("recover", 0, cluster);
+    }
+
+    private static String run(String words, int exitStatus, HttpHandler cluster)
+            throws IOException, InterruptedException {
         try (StubNode node = new StubNode(cluster)) {
             String java = ProcessHandle.current().info().command().orElseThrow();
-            var command = new ProcessBuilder(
-                    java,
-                    "-cp",
-                    System.getProperty("java.class.path"),
-                    Main.class.getName(),
-                    name,
-                    "--url=" + node.url());
-            command.environment().put("TPAY_KEY", "key");
+            var command = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), Main.class.getName());
+            command.command().addAll(List.of((words + " --url=" + node.url()).split(" ", -1)));
+            command.environment().putAll(Map.of("TPAY_KEY", "key", "TPAY_ERA", ""));
             Process recover = command.redirectErrorStream(true).start();
             String said = new String(recover.getInputStream().readAllBytes(), UTF_8);
-            assertThat(recover.waitFor()).as(said).isZero();
+            assertThat(recover.waitFor()).as(said).isEqualTo(exitStatus);
             return said;
         }
     }

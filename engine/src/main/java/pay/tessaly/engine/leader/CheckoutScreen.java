@@ -38,20 +38,8 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 isReplaying() ? null : refusalOfRefund(refund);
             case CheckoutCommand.RefundAll asked -> refusalOfFullRefund(asked);
-            case CheckoutCommand.Signal(String id, CheckoutCommand.Action action)
-            when action == CheckoutCommand.Action.CAPTURE -> refusalOfCapture(id);
-            case CheckoutCommand.CaptureLeg leg -> refusalOfCapture(leg.id());
             default -> null;
         };
-    }
-
-    /** A 409 would tell of the undoing. */
-    private @Nullable Answer refusalOfCapture(String id) {
-        return orchestrator.isInMemory(id)
-                        && orchestrator.find(id) instanceof Checkout checkout
-                        && checkout.hidesUndoing()
-                ? Answer.unavailable("the checkout's outcome waits for the gateway; send the capture again")
-                : null;
     }
 
     static String keyOf(CheckoutCommand.AskRefund refund) {

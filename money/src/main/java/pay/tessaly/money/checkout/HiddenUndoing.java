@@ -60,6 +60,13 @@ public final class HiddenUndoing {
         }
     }
 
+    static Verdict shownRefusal(Checkout checkout, Verdict refusal) {
+        boolean tells = refusal == Verdict.ALREADY_COMPENSATED
+                || refusal == Verdict.LEG_ALREADY_CANCELED
+                || refusal == Verdict.CAPTURED_PER_LEG;
+        return tells && checkout.hidesUndoing() ? Verdict.AWAITS_GATEWAY : refusal;
+    }
+
     public static Phase shownPhase(Checkout checkout) {
         if (!checkout.hidesUndoing()) {
             return checkout.phase;

@@ -312,7 +312,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
         if (checkout.version() != versionBefore || checkout.dueMs() != dueBeforeMs) {
             changed(checkout, context);
         }
-        return verdict == Verdict.OK ? checkout : verdict;
+        return verdict == Verdict.OK ? checkout : HiddenUndoing.shownRefusal(checkout, verdict);
     }
 
     public boolean isInMemory(String key) {

@@ -5,6 +5,7 @@ import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
 import pay.tessaly.money.journal.EntryKind;
@@ -50,6 +51,10 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
                 undo(reasonOf(voiding));
             } else if (hold.status() == Trace.Status.DECLINED) {
                 undo(Reason.AUTHORIZATION_DECLINED);
+            } else if (checkout.order().threeDSecure() != null
+                    && context.level().atLeast(FeatureLevel.V0_6)) {
+                // Its challenge's deadline is lost, and may have passed.
+                undo(Reason.TIMED_OUT);
             }
         } else if (checkout.phase() != Phase.UNDOING && hasLegsThatEndAlone(voiding) && !wasUndoneUnheld(voiding)) {
             endLegs(voiding);

@@ -47,7 +47,9 @@ public enum Verdict implements Reply {
     /** After a restore: an allocation may have come before or after a win of its dispute. */
     ORDER_UNKNOWN,
     /** A full refund would give back more than its client allows. */
-    MORE_REMAINS;
+    MORE_REMAINS,
+    /** Any other refusal would tell of an undoing that is still hidden. */
+    AWAITS_GATEWAY;
 
     public static final List<Verdict> ALL = List.of(values());
 

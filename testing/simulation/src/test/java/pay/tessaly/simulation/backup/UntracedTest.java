@@ -2,6 +2,7 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,7 @@ class UntracedTest {
         shop.order("old", Shop.MANUAL, "a");
         shop.backUp();
         shop.order("lost", Shop.MANUAL, "a");
+        shop.order("lost-too", Shop.MANUAL, "a");
         shop.order("resent", Shop.MANUAL, "a");
         shop.restoreAndPromote();
         shop.steps.resume("{}");
@@ -143,11 +145,17 @@ class UntracedTest {
         shop.call("DELETE", "/v1/restore", "");
         shop.world.time().passMs(5000);
 
+        assertThat(shop.call("POST", HOLDS, "{\"references\": " + openHolds() + "}")
+                        .body()
+                        .path("left"))
+                .hasSize(1);
         assertThat(openHolds()).hasSize(4);
         assertThat(shop.call("POST", HOLDS, "{\"references\": " + openHolds() + "}")
                         .number("voided"))
                 .isOne();
-        assertThat(shop.made(OperationType.VOID)).map(OperationRecord::checkout).containsExactly("lost");
+        assertThat(shop.made(OperationType.VOID))
+                .map(OperationRecord::checkout)
+                .containsExactlyInAnyOrder("lost", "lost-too");
         assertThat(openHolds()).hasSize(3);
         shop.assertBooksAgree();
 
@@ -325,6 +333,38 @@ class UntracedTest {
         takeNoWrites(shop);
         shop.post("later/confirm");
         assertThat(shop.postOnce("later/cancel").status()).isEqualTo(504);
+    }
+
+    @Test
+    void aChallengeThatTimedOutWithoutAVoidIsNotRevived() {
+        assertThat(statusAfterALostTimeout(false)).isEqualTo("compensated");
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore-revives-unvoided-challenge", withExceptions = AssertionError.class)
+    void norIsAManualOneThatWasPassedSince() {
+        assertThat(statusAfterALostTimeout(true)).isEqualTo("compensated");
+    }
+
+    private String statusAfterALostTimeout(boolean isPassed) {
+        String order = OTHER_CARD.replace(
+                "\"tok_other\"",
+                "\"tok_3ds\", \"three_d_secure\": {\"return_url\": \"https://shop.example/\", \"timeout_s\": 5}");
+        shop.backUp();
+        shop.refuse("/v1/voids", 502);
+        String page = shop.call("PUT", "/v1/checkouts/c?wait=2", order)
+                .body()
+                .at("/action/url")
+                .asString();
+        shop.world.time().passMs(10_000);
+        if (isPassed) {
+            shop.world.gateway().control("POST", URI.create(page).getPath() + "/pass", "");
+        }
+        shop.restoreAndPromote();
+        shop.call("PUT", "/v1/checkouts/c", order);
+        shop.steps.resumeSales("{}");
+        shop.world.time().passMs(1500);
+        return statusOf(shop);
     }
 
     static Reply cancelWhileTheGatewayTakesNoWrites(Shop shop) {
