@@ -6,11 +6,14 @@
 
 **Cause.** One follower is a majority of three, so no election came. The node knew that most others were silent, and only failed `/readyz`. The directory moves leaders off a node that reports itself impaired, but not off one that is silent.
 
-**Fix.** A node that most of its peers haven't answered for 3.5 s tells the other replicas not to hand shards to it. 1.5 s later it hands its own to a follower that keeps up and hasn't said the same.
+**Fix.** A node that most of its peers haven't answered for 2.75 s tells the other replicas not to hand shards to it. 750 ms later it hands its own to a follower that keeps up and hasn't said the same.
 Without that last condition, the survivors of an outage of most nodes would pass their shards round for as long as it lasted.
 
-**Cost.** Those shards are still out of most nodes' reach for about 5 s. With three nodes, one link is a majority, so nothing moves, and the third node's clients must try another node.
+**What failed.** With 1 s of silence and steps of 150 ms, the hand-over took 1.7 s, which is within the promise. But pings leave every 500 ms, and a silent sample must be checked against a wider one.
+So when two zones of five were lost, healthy leaders gave their shards away, at each of three sizes of cluster. That was undone.
+
+**Cost.** Those shards are still out of most nodes' reach for 3.9 s. With three nodes, one link is a majority, so nothing moves, and the third node's clients must try another node.
 
 The same run showed a mistake in the suite, at seeds 20174 and 20226: it took a node for well whose `slow_disk` check was failing, and which became unready a second later. It now also waits for every check to pass, within the same limit.
 
-**Test.** `OneLinkTest`.
+**Test.** `OneLinkTest`. Its `andNoLongerThanAfterACrash` is expected to fail.

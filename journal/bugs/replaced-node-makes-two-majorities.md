@@ -37,4 +37,4 @@ A node with an empty disk now waits while another's disk hangs, unless there are
 **Test.** The suites `namesakes` and `five-namesakes`, and a fifth of the seeds of `faults` and `five-faults`. With the claims planted out
 (`no-claims-in-faults` and its like), `faults` failed at seed 43, and the first two at 5 and 1. `NamesakeTest` has the report and the exit.
 
-A claim also tells an old report from a new one, so the planted `no-nonce` now shows only at the level of 0.4. `offer-without-nonce` and `own-disk-excuses` didn't show in 150 seeds. We take the claim and the need for a running replica's word to mask them, and didn't trace that.
+A claim also tells an old report from a new one, so the planted `no-nonce` now shows only at the level of 0.4. `offer-without-nonce` and `own-disk-excuses` were hidden too: their scripts let the replica hear too few peers to make a claim. They now let it make one first.

@@ -23,7 +23,10 @@ final class LeadershipTransfer {
     private static final long MAX_LAPSE_MS = 1000;
 
     /** A node that most others can't reach says so after this long, and hands over after twice as long. By then its peers have said the same. */
-    private static final long ISOLATION_MS = 1500;
+    private static final long ISOLATION_MS = 750;
+
+    /** A peer repeats at each tick that it is unwilling or impaired. */
+    private static final long WORD_STANDS_MS = 1500;
 
     private final Reactor reactor;
     private final Departure departure;
@@ -72,7 +75,7 @@ final class LeadershipTransfer {
     }
 
     void onUnwilling(int other, Shard shard) {
-        unwillingUntilMs.put(other, reactor.loop().nowMs() + ISOLATION_MS);
+        unwillingUntilMs.put(other, reactor.loop().nowMs() + WORD_STANDS_MS);
         // Between two that are both isolated, the directory's choice stands.
         if (other == shard.preferred() && !isIsolated(ISOLATION_MS)) {
             postponeHandBack();
@@ -80,7 +83,7 @@ final class LeadershipTransfer {
     }
 
     void onImpaired(int other) {
-        impairedUntilMs.put(other, reactor.loop().nowMs() + ISOLATION_MS);
+        impairedUntilMs.put(other, reactor.loop().nowMs() + WORD_STANDS_MS);
     }
 
     private boolean says(Map<Integer, Long> untilMs, int other) {

@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Machine;
@@ -53,6 +55,26 @@ class OneLinkTest {
         time.passMs(5000);
 
         assertThat(replies).hasSize(200).allMatch(reply -> reply.status() == 200);
+    }
+
+    @Test
+    void thatTakesUnderFourAndAHalfSeconds() {
+        assertThat(handOverMs()).isLessThan(4500);
+    }
+
+    @Test
+    @ExpectedToFail(value = "leader-with-one-link-stays-in-office", withExceptions = AssertionError.class)
+    void andNoLongerThanAfterACrash() {
+        assertThat(handOverMs()).isLessThan(2000);
+    }
+
+    private long handOverMs() {
+        Shard shard = settle(Shard.DIRECTORY_ID);
+        long cutMs = time.nowMs();
+        AtomicLong ledMs = new AtomicLong();
+        time.repeat(10, () -> !linkedTo(shard).leads(shard.id()), () -> ledMs.set(time.nowMs()));
+        leaveOneLink(shard);
+        return ledMs.get() - cutMs;
     }
 
     /** The directory moves the lead by itself only if it can't hear the leader, and its own shard's replicas can. */
@@ -111,8 +133,10 @@ class OneLinkTest {
         List<Shard> ledBySurvivors = zoned.placement().orElseThrow().shards().stream()
                 .filter(shard -> zoned.machine(shard.node(shard.preferred())).isUp())
                 .toList();
+        List<Integer> terms = termsAtPreferred(zoned, ledBySurvivors);
         time.passMs(20_000);
 
+        assertThat(termsAtPreferred(zoned, ledBySurvivors)).isEqualTo(terms);
         assertThat(ledBySurvivors)
                 .isNotEmpty()
                 .allMatch(shard -> zoned.machine(shard.node(shard.preferred())).leads(shard.id()));
@@ -187,6 +211,14 @@ class OneLinkTest {
 
     private Machine linkedTo(Shard shard) {
         return world.machine(shard.node((shard.preferred() + 1) % shard.replicas()));
+    }
+
+    private static List<Integer> termsAtPreferred(World in, List<Shard> shards) {
+        return shards.stream()
+                .map(shard -> requireNonNull(
+                                in.machine(shard.node(shard.preferred())).inspect(shard.id()))
+                        .term())
+                .toList();
     }
 
     private long termOf(Shard shard) {
