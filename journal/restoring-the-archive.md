@@ -102,6 +102,6 @@ With the first authorization gated, one run at rate 1000 on those cores (`RAMP_S
 
 **The backlog still takes long.** In the third run the refusals ended about 85 s after the promotion, some 10 s before the first calls would have been overdue. In the first minute only 10 to 18% of new checkouts were accepted.
 In a shorter run with the same outage, each node refused 105,000 calls a second and took 4,900 captures of legs, with its reactors 75% busy. Captures and new orders are refused alike, although each order brings about four more captures.
-Letting captures go first might drain it sooner. That wasn't built.
+Letting captures go first [only refused more sales](bugs/take-over-backlog-refuses-sales.md).
 
 A promotion waits for the feeds, which a faulty gateway serves slowly: under this workload's faults, reconciliation was up to 107 s behind. In one short run that was promoted during them, `promote` gave up after about 20 s and asked to be run again. It now waits for as long as they make progress.

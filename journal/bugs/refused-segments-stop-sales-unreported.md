@@ -6,6 +6,6 @@
 
 **Cause.** A failure was shown only while the log or the lease was stuck.
 
-**Fix.** Any call that has failed for five seconds is logged, and is a problem in `archive status` until it succeeds (`CallFailures`).
+**Fix.** Any call that has failed for five seconds is logged, and is a problem in `archive status` until it succeeds (`CallFailures`). `archive enable` also uploads one object of a segment's size.
 
-**Test.** `TroubledStoreTest.uploadsThatKeepFailingAreReportedThoughTheLogGoesOn`.
+**Test.** `TroubledStoreTest.uploadsThatKeepFailingAreReportedThoughTheLogGoesOn`, and `ReplacedArchiveTest.aStoreThatTakesNoSegmentsIsRefused`.

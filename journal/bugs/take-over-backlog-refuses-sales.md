@@ -8,7 +8,14 @@
 
 **Fix.** `promote` now asks again for as long as the feeds make progress, and the drill runs it once.
 
-**What is left.** The refusals. Letting captures go before new orders wasn't tried.
+**What is left.** The refusals. Two orders of admission were built, and tried once in the simulation, on 3,000 captures beside 2,000 sales. The kind that yields was refused while the queue was over half full, and for a second after a refusal of the other.
 
-**Test.** `RecoverCommandTest.aPromotionWaitsForFeedsThatMakeProgress`. Only [the drill](../restoring-the-archive.md)
-shows the backlog.
+| Admission | Sales refused | Last capture, s |
+| --- | --- | --- |
+| Alike, as today | 237 | 4.3 |
+| Captures first | 502 | 4.2 |
+| Sales first | 0 | 4.1 |
+
+The last wasn't kept, since a lasting overload of sales would then refuse every capture of goods that have shipped. Left to try is half of the queue for each.
+
+**Test.** `RecoverCommandTest.aPromotionWaitsForFeedsThatMakeProgress`. `TakeOverBacklogTest` is expected to fail.

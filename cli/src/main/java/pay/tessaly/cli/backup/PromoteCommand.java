@@ -35,7 +35,7 @@ public final class PromoteCommand extends RemoteCommand implements Callable<Inte
         return 0;
     }
 
-    /** A refusal that waits for the feeds or the store says how far they are, so it asks again for as long as that changes. */
+    /** A refusal says how far the feeds or the uploads are, so it asks again for as long as its reason is new. */
     private JsonNode promote() throws InterruptedException {
         String body = recovers == null ? "" : "{\"recover\": " + recovers + "}";
         Set<String> heard = new HashSet<>();
@@ -44,10 +44,10 @@ public final class PromoteCommand extends RemoteCommand implements Callable<Inte
                 return remote().send("POST", "/v1/restore/promote", body).json();
             } catch (CommandFailure failure) {
                 String why = String.valueOf(failure.getMessage());
-                if (!why.matches(".*(at step|leader is reading).*") || !heard.add(why)) {
+                if (!failure.isUnsettled() || !heard.add(why)) {
                     throw failure;
                 }
-                System.err.println("The feeds are still being read, or the shards stored.");
+                System.err.println("Waiting: " + why);
             }
         }
     }

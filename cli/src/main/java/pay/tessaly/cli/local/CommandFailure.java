@@ -38,6 +38,10 @@ public final class CommandFailure extends RuntimeException {
         return new CommandFailure(message, null, UNSETTLED);
     }
 
+    public boolean isUnsettled() {
+        return exitStatus == UNSETTLED;
+    }
+
     public int exitStatus() {
         return exitStatus;
     }

@@ -67,7 +67,7 @@ public final class ArchiveControl {
         left = new LeftStores(loop, host.archives());
         this.archiver = archiver;
         this.scatterGather = scatterGather;
-        check = new StoreCheck(first, self, host.archives(), scatterGather);
+        check = new StoreCheck(first, self, segmentBytes, host.archives(), scatterGather);
         scatterGather.offer(survey);
         scatterGather.offer(check);
         archiver.onSwitchSeen(() -> revise(first.view().newest(), ArchiveMove.SEEN));

@@ -32,6 +32,7 @@ public final class StoreCheck implements NodeReports.Question {
     private final Reactor reactor;
     private final Loop loop;
     private final String self;
+    private final int segmentBytes;
     private final Function<String, ObjectStore> stores;
     private final ScatterGather scatterGather;
 
@@ -40,10 +41,16 @@ public final class StoreCheck implements NodeReports.Question {
 
     private CompletableFuture<String> trial = CompletableFuture.completedFuture("");
 
-    StoreCheck(Reactor first, String self, Function<String, ObjectStore> stores, ScatterGather scatterGather) {
+    StoreCheck(
+            Reactor first,
+            String self,
+            int segmentBytes,
+            Function<String, ObjectStore> stores,
+            ScatterGather scatterGather) {
         reactor = first;
         loop = first.loop();
         this.self = self;
+        this.segmentBytes = segmentBytes;
         this.stores = stores;
         this.scatterGather = scatterGather;
     }
@@ -100,6 +107,7 @@ public final class StoreCheck implements NodeReports.Question {
         private final Consumer<@Nullable Obstacle> then;
         private final String probe = names().probe(loop.random().nextLong());
         private final Set<String> unheard = new TreeSet<>();
+        private boolean isOpened;
         private boolean over;
 
         Opening(String url, ObjectStore store, Consumer<@Nullable Obstacle> then) {
@@ -111,12 +119,16 @@ public final class StoreCheck implements NodeReports.Question {
         void start() {
             loop.schedule(
                     DEADLINE_MS,
-                    () -> finish(new Obstacle(
-                            unheard.isEmpty()
-                                    ? "the store at " + url + " doesn't answer"
-                                    : "no answer from " + String.join(", ", unheard) + ". Every member must be running,"
-                                            + " and reach " + url + "; start or remove one that is down",
-                            true)));
+                    () -> finish(
+                            isOpened
+                                    ? null
+                                    : new Obstacle(
+                                            unheard.isEmpty()
+                                                    ? "the store at " + url + " doesn't answer"
+                                                    : "no answer from " + String.join(", ", unheard)
+                                                            + ". Every member must be running," + " and reach " + url
+                                                            + "; start or remove one that is down",
+                                            true)));
             store.startAfresh("");
             byte[] mark = mark();
             ObjectStore.then(
@@ -152,8 +164,17 @@ public final class StoreCheck implements NodeReports.Question {
             if (!unheard.isEmpty()) {
                 loop.schedule(PAUSE_MS, this::ask);
             } else if (!over) {
-                ObjectStore.then(store.put(names().opened(), mark()), loop, _ -> finish(null), this::fail);
+                ObjectStore.then(store.put(names().opened(), mark()), loop, _ -> tryLargeWrite(), this::fail);
             }
+        }
+
+        /** A proxy may limit their size. One that is only slow is no obstacle. */
+        private void tryLargeWrite() {
+            isOpened = true;
+            byte[] noise = new byte[segmentBytes];
+            loop.random().nextBytes(noise);
+            ObjectStore.then(
+                    store.put(probe, noise).thenRun(() -> discard(store, probe)), loop, _ -> finish(null), this::fail);
         }
 
         private void fail(StoreException failure) {

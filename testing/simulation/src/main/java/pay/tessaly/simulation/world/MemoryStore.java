@@ -49,6 +49,7 @@ public final class MemoryStore {
     private long rangesRead;
     private boolean rangesHang;
     private int copies;
+    private int maxBytes = Integer.MAX_VALUE;
     private final Set<byte[]> unreadable = Collections.newSetFromMap(new IdentityHashMap<>());
 
     public MemoryStore(Timeline time) {
@@ -99,6 +100,11 @@ public final class MemoryStore {
     public Runnable refuseWrites(Predicate<String> names) {
         unwritable = names;
         return () -> unwritable = _ -> false;
+    }
+
+    /** As behind a proxy. */
+    public void limitUploads(int bytes) {
+        maxBytes = bytes;
     }
 
     /** As over a bad sector. */
@@ -213,6 +219,10 @@ public final class MemoryStore {
     }
 
     private <T> CompletableFuture<T> write(String client, String name, int bytes, Supplier<T> effect) {
+        if (bytes > maxBytes) {
+            return CompletableFuture.failedFuture(
+                    new StoreException(StoreException.Kind.UNAVAILABLE, "the store answered 413"));
+        }
         if (bytesPerS == Long.MAX_VALUE || bytes < ObjectStore.LARGE_BYTES) {
             return write(client, name, effect);
         }

@@ -55,6 +55,12 @@ class ReplacedArchiveTest extends ArchivedShop {
     }
 
     @Test
+    void aStoreThatTakesNoSegmentsIsRefused() {
+        world.storeAt(MemoryStore.OTHER_URL).limitUploads(2000);
+        assertThat(replaceBy(MemoryStore.OTHER_URL, true).text("code")).isEqualTo("unusable_store");
+    }
+
+    @Test
     void itSaysWhyEvictedHistoryKeepsItFromComingOn() {
         Enabling.atOnce(world).keepNothingLocal();
         time.passMs(40_000);
