@@ -1,6 +1,6 @@
 # wrong-clocks-are-believed
 
-**Found by** a model's reading of this project's manual and code. **Fixed,** wherever anything speaks against the clocks.
+**Found by** a model's reading of this project's manual and code. **Fixed** beside an adapter that sends `Date`, and narrowed beside one that doesn't.
 
 **How it showed.** Nodes that started with clocks which were all ahead voided holds and released funds early, and the ledger's time never goes back.
 
@@ -15,8 +15,11 @@
 
 **What failed.** An earlier fix went on from the time of the last run, which holds expiries and releases back. But if the stop was real, entries are then dated too early, and each new hold expires early by the length of the stop once the time is confirmed. Only waiting is right in both histories.
 
+**What was built and undone.** The nodes first waited even if their gateway answered without a `Date`. Each real stop then needed an operator, and two older checks on real processes, which restart up to three days later, never got a cluster.
+Beside such an adapter, a majority's clocks are still believed for four days, where it was fourteen.
+
 **What has no fix.** If the gateway's clock errs with the nodes', or a new or restored cluster hears no `Date`, every source agrees. No rule can tell that from right clocks.
 
-**Cost.** After a stop of all nodes for over five minutes, payments wait for a gateway. If no adapter sends `Date`, they wait for `confirm-time`.
+**Cost.** After a stop of all nodes for over five minutes, payments wait for a gateway. If no adapter sends `Date`, a stop of over four days needs `confirm-time`.
 
-**Test.** `UnwitnessedTimeTest`, and `ClusterClockTest.aStartFarFromTheLastRunWaitsForAWitness` and `aFirstStartWaitsWhileTheClocksAreAheadOfTheService`.
+**Test.** `UnwitnessedTimeTest`, and `ClusterClockTest.aStartFarFromTheLastRunWaitsForAWitness` and `aFirstStartWaitsWhileTheClocksAreAheadOfTheService`. `clocksADayAheadAreNotBelievedBesideAServiceWithNoDate` is expected to fail.

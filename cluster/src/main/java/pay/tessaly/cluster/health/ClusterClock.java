@@ -234,22 +234,22 @@ public final class ClusterClock {
         if (!checked.isEmpty()) {
             adopt(median(checked), own);
         } else if (poll.silent == 0 && allAgree(clocks, own)) {
-            startAt(own, waitedMs, time -> settle(time, own, poll));
+            startAt(own, waitedMs, true, time -> settle(time, own, poll));
         } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
-            startAt(most.getAsLong(), waitedMs, time -> settle(time, own, poll));
+            startAt(most.getAsLong(), waitedMs, true, time -> settle(time, own, poll));
         } else if (poll.isComplete() || waitedMs >= patienceMs(poll)) {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
-            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), waitedMs, this::guess);
+            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), waitedMs, false, this::guess);
         }
         inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
     }
 
     /** Every time that a starting node takes from clocks, and not from a running peer, passes the witnesses here. */
-    private void startAt(long agreed, long waitedMs, LongConsumer take) {
+    private void startAt(long agreed, long waitedMs, boolean isOfMajority, LongConsumer take) {
         if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
             return;
         }
-        if (witnesses.leaveOpen(agreed)) {
+        if (witnesses.leaveOpen(agreed) && !(isOfMajority && witnesses.isShortUndatedStop(agreed))) {
             awaitWitness();
             return;
         }

@@ -18,6 +18,9 @@ public final class TimeWitnesses {
     /** A witness this close to the new time is further from the old one. */
     public static final long TOLERANCE_MS = LARGE_STEP_MS / 2;
 
+    /** Beside a service that dates no answer, a stop over a long weekend needs no operator. */
+    private static final long LONG_STOP_MS = 4 * 86_400_000L;
+
     private final Loop system;
     /** The time, if none had passed between the last run and this one. */
     private final OptionalLong lastRunOffsetMs;
@@ -78,6 +81,13 @@ public final class TimeWitnesses {
                 && (lastRunOffsetMs.isEmpty()
                         ? serviceOffsetMs.stream().anyMatch(service -> offsetMs - service > LARGE_STEP_MS)
                         : isFarFromLastRun(offsetMs) && serviceOffsetMs.stream().allMatch(this::isBeforeLastRun));
+    }
+
+    /** Whether no witness but an operator is to be had, and a majority of clocks may do instead. */
+    boolean isShortUndatedStop(long offsetMs) {
+        return hasServiceAnswered
+                && serviceOffsetMs.isEmpty()
+                && lastRunOffsetMs.stream().anyMatch(last -> offsetMs > last && offsetMs - last <= LONG_STOP_MS);
     }
 
     /** Whether there is no last run, and the service has yet to answer. */

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.health.ClusterClock.Poll;
 import pay.tessaly.cluster.health.ClusterClock.Reading;
 import pay.tessaly.cluster.host.VirtualLoop;
@@ -141,7 +142,16 @@ class ClusterClockTest {
 
     /** With four peers to ask, those that start are a minority. */
     @ParameterizedTest
-    @CsvSource({"2, 1, true", "2, 1, false", "2, 7, true", "2, 30, true", "2, -1, true", "4, 1, false", "4, 30, true"})
+    @CsvSource({
+        "2, 5, true",
+        "2, 1, false",
+        "2, 7, true",
+        "2, 30, true",
+        "2, -1, true",
+        "4, 1, false",
+        "4, 1, true",
+        "4, 30, true"
+    })
     void aStartFarFromTheLastRunWaitsForAWitness(int asked, long days, boolean doesServiceAnswer) {
         startAfterARun(days * DAY_MS);
         if (doesServiceAnswer) {
@@ -169,6 +179,16 @@ class ClusterClockTest {
         clock.witnesses().hearService(OptionalLong.of(system.nowMs() - MONTH_MS));
 
         assertThat(errorAfter(2, starting(DAY_MS), starting(DAY_MS))).isEqualTo(DAY_MS);
+        assertThat(clock.isChecked()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "wrong-clocks-are-believed", withExceptions = AssertionError.class)
+    void clocksADayAheadAreNotBelievedBesideAServiceWithNoDate() {
+        startAfterARun(DAY_MS);
+        clock.witnesses().hearService(OptionalLong.empty());
+        errorAfter(2, starting(DAY_MS), starting(DAY_MS));
+
         assertThat(clock.isChecked()).isFalse();
     }
 
