@@ -19,6 +19,10 @@ enum BareNumbers {
     private static final Pattern NAME = Pattern.compile(
             "(?i)(?<!\\p{L})(?!(is|was|with|to|on|by|from|use|used|using|paid|charge|charged|refund)(?!\\p{L}))\\p{L}++[ :=#.\"'(]{0,4}$");
 
+    /** Longer names than those that say by themselves that any number is a card's. */
+    private static final Pattern CARDS_NAME = Pattern.compile(
+            "(?i)((credit|debit|bank)card|diners club|(card|cc|payment)[ _-]?(details?|data|info))[^\\p{L}0-9]{0,4}$");
+
     private final Pattern form;
     private final Pattern issued;
 
@@ -38,6 +42,7 @@ enum BareNumbers {
 
     private static boolean namesSomethingElse(String before) {
         return NAME.matcher(before).find()
+                && !CARDS_NAME.matcher(before).find()
                 && !CardNumbers.NAMES_A_CARD.matcher(before).find();
     }
 

@@ -20,7 +20,8 @@ final class Notes {
 
     /** The names in metadata that don't say that a number under them is something else than a card's. */
     private static final Pattern MAY_BE_TYPED = Pattern.compile(
-            "(?i)note|comment|memo|message|reason|remark|description|text|^(cc|pan|card)([_.-]?(number|num|no))?$");
+            "(?i)note|comment|memo|message|reason|remark|description|text"
+                    + "|^(cc|pan|((credit|debit|bank|payment)[_.-]?)?card)([_.-]?(number|num|no|details?|data|info))?$");
 
     private Notes() {}
 

@@ -144,7 +144,12 @@ class TextRulesTest {
         refuses("PUT", "/v1/checkouts/c/refunds/b", refund.formatted("paid with"), "card number");
         refuses("PUT", "/v1/checkouts/d", order("u", ",'metadata':{'note':'" + card + "'}"), "card number");
         refuses("PUT", "/v1/checkouts/d", order("u", ",'metadata':{'card':'" + card + " 12/30'}"), "card number");
-        refuses("PUT", "/v1/payout-holds/h", "{'reason':'Visa " + card + "'}", "card number");
+        for (String words : List.of("Visa", "card details:", "Diners Club", "creditcard")) {
+            refuses("PUT", "/v1/payout-holds/h", "{'reason':'" + words + ' ' + card + "'}", "card number");
+        }
+        for (String name : List.of("credit_card", "card_details", "creditCardNumber")) {
+            refuses("PUT", "/v1/checkouts/d", order("u", ",'metadata':{'" + name + "':'" + card + "'}"), "card number");
+        }
     }
 
     @Test
