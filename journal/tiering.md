@@ -75,6 +75,9 @@ Each replica reads a segment back before it evicts it. That fetches the history 
 A patched build ran 59 suites, two seeds each, with nothing kept local and a cache of 32 pages. The limits that depend on the cache's size were cut to match.
 With eight pages and the usual limits, event pages never ended, as expected. 56 suites passed. `inherited-outbox` starts at a level that has no archive.
 
+In one seed of `colliding-ids` a command read an evicted record. The likely cause is that a parked hold counts as hidden by its key's hash alone, of which that suite keeps a few bits and the product 80.
+One seed of `split-holds` had ended three of its four splits 60 s after the heal. Neither was traced further.
+
 ## What it saves and costs
 
 ```sh

@@ -91,7 +91,8 @@ public final class CallDispatcher {
         switchWitness = new SwitchWitness(
                 leader,
                 feed,
-                id -> !(sagas.apply(id) instanceof Checkout checkout) || checkout.mayCaptureEarly(level.get()));
+                id -> sagas.apply(id) instanceof Checkout checkout
+                        && checkout.order().manualCapture());
         briefings = new Briefings(this, leader);
         this.feed = feed;
         this.keyAges = keyAges;

@@ -22,16 +22,16 @@ final class SwitchWitness {
 
     private final Leader leader;
     private final ShardFeed feed;
-    private final Predicate<String> mayCaptureUnasked;
+    private final Predicate<String> isManual;
     private final SequencedSet<Lacked> watched = new LinkedHashSet<>();
     private final BitSet gateways = new BitSet();
     private long watchedSinceMs;
 
-    /** @param mayCaptureUnasked whether a checkout's stored order is enough to explain its captures */
-    SwitchWitness(Leader leader, ShardFeed feed, Predicate<String> mayCaptureUnasked) {
+    /** @param isManual of a checkout. Any other's stored order may be enough to explain its captures */
+    SwitchWitness(Leader leader, ShardFeed feed, Predicate<String> isManual) {
         this.leader = leader;
         this.feed = feed;
-        this.mayCaptureUnasked = mayCaptureUnasked;
+        this.isManual = isManual;
     }
 
     /** For a call that this leader has opened. */
@@ -42,7 +42,7 @@ final class SwitchWitness {
         }
         if (ref.kind() == OperationRef.Kind.AUTHORIZATION) {
             watch(new Lacked(ref.owner(), ""), place);
-        } else if (ref.kind() == OperationRef.Kind.CAPTURE && !mayCaptureUnasked.test(ref.owner())) {
+        } else if (ref.kind() == OperationRef.Kind.CAPTURE && isManual.test(ref.owner())) {
             watch(new Lacked(ref.owner(), ref.part()), place);
         }
     }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.store.Enabling;
@@ -74,6 +75,21 @@ class MissedSwitchTest extends ArchivedShop {
 
         operator.start(operator.takeOver(() -> {}), 3);
         assertThat(operator.tryToPromote().text("stage")).isEqualTo("replaying");
+    }
+
+    /** The store has it at its first attempt, whose captures may leave unrecorded. */
+    @Test
+    void theCaptureOfAStoredOrderThatWasRetriedShowsNothing() {
+        store.cutOff(_ -> false);
+        world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        shop.order("retried", "\"timeout_s\": 900,", "a");
+        world.gateway().setWeather(Weather.INSTANT);
+        store.cutOff(_ -> true);
+        leaveTheStore(false);
+        time.passMs(180_000);
+
+        assertThat(shop.made(OperationType.CAPTURE)).hasSize(2);
+        assertThat(placeHold().status()).isEqualTo(504);
     }
 
     private void leaveTheStore(boolean replaces) {
