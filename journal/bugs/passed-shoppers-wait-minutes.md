@@ -1,6 +1,6 @@
 # passed-shoppers-wait-minutes
 
-**Fixed, unless the gateway's rate falls while the shoppers wait.** **Found by** a model-run test of the sagas.
+**Fixed, unless the gateway's rate falls while the shoppers wait, or it [queues without refusing](trial-reads-swamp-a-queueing-gateway.md).** **Found by** a model-run test of the sagas.
 
 **How it showed.** At a gateway of 200 calls a second, a sale's shoppers were all challenged and passed 40 s later. Their captures then took minutes.
 

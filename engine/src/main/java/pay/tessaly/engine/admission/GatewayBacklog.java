@@ -28,11 +28,11 @@ final class GatewayBacklog {
     /** Calls of work that is admitted but not committed. Some never open, so the count fades. */
     private final List<DecayingRate> reserved = rateOfEach(1000);
 
-    /** The same, fading so soon that requests which open no call can't use up the first calls. */
-    private final List<DecayingRate> justReserved = rateOfEach(100);
+    /** The same, fading sooner, so that requests which open no call don't keep the first calls. */
+    private final List<DecayingRate> justReserved = rateOfEach(500);
 
     /** A limit refuses quickly, so an older call that hasn't been refused has got past it. */
-    private final List<DecayingRate> justOpened = rateOfEach(200);
+    private final List<DecayingRate> justOpened = rateOfEach(1500);
 
     private final List<DecayingRate> refused = rateOfEach(3000);
     private final List<DecayingRate> settled = rateOfEach(1000);

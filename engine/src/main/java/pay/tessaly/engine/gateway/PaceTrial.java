@@ -1,7 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.ArrayDeque;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.GatewayBudget;
@@ -11,14 +11,20 @@ final class PaceTrial {
     private static final long EVERY_MS = 50;
     private static final int MAX_KEPT = 64;
 
+    /** A gateway may queue what it can't take. So no read is added while the open ones are, on average, this much slower than the quickest. */
+    private static final long MAX_QUEUE_MS = 100;
+
     private final Leader leader;
     private final Loop loop;
     private final GatewayBudget budget;
-    private final Predicate<String> read;
+    private final BiPredicate<String, Runnable> read;
     private final ArrayDeque<String> checkouts = new ArrayDeque<>();
+    private int open;
+    private long askedSumMs;
+    private long quickestMs = Long.MAX_VALUE;
 
-    /** @param read reads a checkout's challenge, or says that it can't */
-    PaceTrial(Leader leader, Loop loop, GatewayBudget budget, Predicate<String> read) {
+    /** @param read reads a checkout's challenge and then runs the task, or says that it can't */
+    PaceTrial(Leader leader, Loop loop, GatewayBudget budget, BiPredicate<String, Runnable> read) {
         this.leader = leader;
         this.loop = loop;
         this.budget = budget;
@@ -34,10 +40,28 @@ final class PaceTrial {
         checkouts.add(checkout);
     }
 
+    private boolean ask(String checkout) {
+        long askedMs = loop.nowMs();
+        boolean isAsked = read.test(checkout, () -> {
+            open--;
+            askedSumMs -= askedMs;
+            quickestMs = Math.min(quickestMs, loop.nowMs() - askedMs);
+        });
+        open += isAsked ? 1 : 0;
+        askedSumMs += isAsked ? askedMs : 0;
+        return isAsked;
+    }
+
+    private boolean isQueueing() {
+        return open > 0
+                && (quickestMs == Long.MAX_VALUE
+                        || (open * loop.nowMs() - askedSumMs) / open > quickestMs + MAX_QUEUE_MS);
+    }
+
     private void proceed() {
-        for (int due = budget.takeTrialReads(loop.nowMs()); due > 0 && !checkouts.isEmpty(); ) {
+        for (int due = isQueueing() ? 0 : budget.takeTrialReads(loop.nowMs()); due > 0 && !checkouts.isEmpty(); ) {
             String next = checkouts.remove();
-            if (read.test(next)) {
+            if (ask(next)) {
                 checkouts.add(next);
                 due--;
             }

@@ -328,11 +328,14 @@ public final class WaitingShoppers {
         });
     }
 
-    private boolean readInVain(String id) {
+    private boolean readInVain(String id, Runnable then) {
         Wait wait = dispatcher.mayCall() && !mustWait.test(id) ? waitOf(id) : null;
         if (wait != null) {
             long askedMs = dispatcher.loop().nowMs();
-            gateway().read(wait.call, wait.challenge.operation(), answer -> scheduler.observeUnqueued(answer, askedMs));
+            gateway().read(wait.call, wait.challenge.operation(), answer -> {
+                scheduler.observeUnqueued(answer, askedMs);
+                then.run();
+            });
         }
         return wait != null;
     }

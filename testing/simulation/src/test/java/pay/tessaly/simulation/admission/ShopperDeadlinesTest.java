@@ -122,6 +122,20 @@ class ShopperDeadlinesTest extends ShopWorld {
                 .isZero();
     }
 
+    @Test
+    void aTrialAddsNothingToTheQueueOfAGatewayThatNeverRefuses() {
+        List<Request> reads = new ArrayList<>();
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/operations/") && reads.add(request)
+                        ? Response.NO_ANSWER
+                        : null);
+        List<Reply> waiting = offerShoppers(100, 200, 30);
+        time.passMs(25_000);
+
+        assertThat(waiting).hasSize(100);
+        assertThat(reads.size()).isBetween(1, 200);
+    }
+
     /** The list fills with those who are accepted. */
     private List<Reply> offerShoppers(int count, long everyMs, int legs) {
         List<Reply> waiting = new ArrayList<>();

@@ -194,6 +194,12 @@ class StuckPaymentsTest extends ShopWorld {
     }
 
     @Test
+    void aBurstOfRefundsEndsInTimeThoughCommitsAreSlow() {
+        world.wires().setDistance((_, _) -> 60);
+        refundsThatComeBeforeTheirLimitShowsEndInTime();
+    }
+
+    @Test
     void aBurstOfRefundsIsTakenWholeAtAGatewayWithRoom() {
         shop.sell(100, 6000);
         Refunds refunds = askForRefunds(200, 0);

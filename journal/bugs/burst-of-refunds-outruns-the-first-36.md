@@ -1,0 +1,13 @@
+# burst-of-refunds-outruns-the-first-36
+
+**Found by** a model-run test of the fix of [burst-of-refunds-ends-late](burst-of-refunds-ends-late.md).
+
+**How it showed.** On busy CPUs, 67 to 121 of 200 refunds were accepted for a gateway that takes one a second.
+
+**Cause.** A refund held its place for 100 ms before its commit, and 200 ms after. Both faded before the first refusal was counted, and the waiting requests took the room.
+
+**Fix.** They fade in 500 and 1,500 ms.
+
+**Cost.** A node that has shown no pace takes about 24 requests a second that open no call, such as payouts beyond a balance.
+
+**Test.** `StuckPaymentsTest.aBurstOfRefundsEndsInTimeThoughCommitsAreSlow`.
