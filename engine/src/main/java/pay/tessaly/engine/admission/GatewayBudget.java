@@ -38,7 +38,7 @@ public final class GatewayBudget {
     private static final double RUN_STARTED_PER_S = 150;
     private static final double RUN_GAIN = 1.5;
 
-    /** The most of a declared rate that goes to requests which belong to no payment. Of a tiny one they get half, since proofs need one a second. */
+    /** The most of a declared rate that goes to requests which belong to no payment. Of a tiny one they get half while no payment waits, since proofs need one a second. */
     private static final double ASIDE_SHARE = 0.2;
 
     /** A limit takes seconds to learn, in which a crowd grows on. */
@@ -114,7 +114,7 @@ public final class GatewayBudget {
             return;
         }
         loop.schedule(
-                pauseAsideMs(Math.clamp(1, ASIDE_SHARE * perS, perS / 2), loop.nowMs()),
+                pauseAsideMs(perS, loop.nowMs()),
                 () -> enqueue(Priority.SHOPPER_READ, true, loop, () -> {
                     CallCounts counts = new CallCounts();
                     counts.add(Count.SENT, Priority.SHOPPER_READ, 1);
@@ -123,7 +123,9 @@ public final class GatewayBudget {
                 }));
     }
 
-    private synchronized long pauseAsideMs(double perS, long nowMs) {
+    private synchronized long pauseAsideMs(double declaredPerS, long nowMs) {
+        boolean paymentsWait = lease.total().sum(Count.QUEUED, Priority.OPERATIONS) > 0;
+        double perS = Math.clamp(paymentsWait ? 0 : 1, ASIDE_SHARE * declaredPerS, declaredPerS / 2);
         nextAsideMs = Math.max((double) nowMs, nextAsideMs + 1000 / perS);
         return (long) nextAsideMs - nowMs;
     }

@@ -23,7 +23,7 @@ class DeclaredRateTest {
     private int readsOfFeed;
 
     @ParameterizedTest
-    @ValueSource(ints = {5, 10, 40})
+    @ValueSource(ints = {2, 5, 10, 40})
     void readsOfTheFeedFitIntoIt(int perS) {
         fill(perS);
         count(perS);

@@ -125,6 +125,7 @@ class ShopperDeadlinesTest extends ShopWorld {
     @Test
     void aTrialAddsNothingToTheQueueOfAGatewayThatNeverRefuses() {
         List<Request> reads = new ArrayList<>();
+        world.gateway().delayIntercepted(30_000);
         world.gateway()
                 .intercept(request -> request.target().startsWith("/v1/operations/") && reads.add(request)
                         ? Response.NO_ANSWER

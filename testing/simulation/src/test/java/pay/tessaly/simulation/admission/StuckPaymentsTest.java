@@ -195,7 +195,7 @@ class StuckPaymentsTest extends ShopWorld {
 
     @Test
     void aBurstOfRefundsEndsInTimeThoughCommitsAreSlow() {
-        world.wires().setDistance((_, _) -> 60);
+        world.wires().setDistance((_, _) -> 110);
         refundsThatComeBeforeTheirLimitShowsEndInTime();
     }
 
