@@ -6,7 +6,7 @@
 
 **Cause.** Only refusals ended the trial, and this gateway gave none.
 
-**Fix.** The trial pauses while its open reads are on average 100 ms older than its quickest took.
+**Fix.** The trial pauses while its open reads are on average 100 ms older than its quickest took. Twelve leaders still kept a queue that way, and a checkout took 14 s. So each then rests for fifty times the excess.
 
 **Cost.** Such a gateway, or one that loses reads, shows the trial no limit. Only a declared rate bounds its crowd.
 

@@ -134,12 +134,12 @@ final class GatewayBacklog {
         return room;
     }
 
-    /** Like {@link #roomAtPace}, but it counts on next to nothing that the lane hasn't shown. */
-    double roomAtShownPace(Priority lane, double waitS, int nodes) {
+    /** Like {@link #roomAtPace}, but it counts on next to nothing that the lane hasn't shown. A learned limit takes care of the older calls. */
+    double roomAtShownPace(Priority lane, double waitS, int nodes, boolean hasLimit) {
         // Only transfers have limits of their own.
         double perS = lane.isTransfer() ? settled.get(lane.ordinal()).perS() : peakPerS();
         double active = (double) totals.get(ACTIVE, lane);
-        double untaken = refused.get(lane.ordinal()).count() >= 1
+        double untaken = !hasLimit && refused.get(lane.ordinal()).count() >= 1
                 ? active
                 : Math.min(active, Math.floor(justOpened.get(lane.ordinal()).count()));
         return Math.max(FIRST_CALLS / nodes, perS * (latencyS + waitS))

@@ -298,7 +298,8 @@ public final class GatewayBudget {
             if (room.calls <= 0) {
                 return room.why;
             }
-            if (!isPaceKnown(work.lane) && backlog.roomAtShownPace(work.lane, allowedS / 2, lease.nodes()) <= 0) {
+            if (!isPaceKnown(work.lane)
+                    && backlog.roomAtShownPace(work.lane, allowedS / 2, lease.nodes(), isSlow(work.lane)) <= 0) {
                 return Answer.PACE_NOT_SHOWN;
             }
             // Its own calls may take as long again, or a large order would never fit.
@@ -314,7 +315,7 @@ public final class GatewayBudget {
     /** An authorization needs none, since it can be left unsent. */
     private boolean isPaceKnown(Priority lane) {
         return lane == Priority.AUTHORIZATION
-                || isSlow(lane)
+                || declared.get().of(lane).isOn()
                 || (lane.isOfSale() && lease.whole().isOn());
     }
 

@@ -14,6 +14,12 @@ final class PaceTrial {
     /** A gateway may queue what it can't take. So no read is added while the open ones are, on average, this much slower than the quickest. */
     private static final long MAX_QUEUE_MS = 100;
 
+    /** It then rests for this many times the excess, since every other leader adds to the same queue. */
+    private static final long REST_TIMES = 50;
+
+    private static final long MAX_REST_MS = 30_000;
+    private static final long SLOWEST_UNQUEUED_MS = 1000;
+
     private final Leader leader;
     private final Loop loop;
     private final GatewayBudget budget;
@@ -21,7 +27,8 @@ final class PaceTrial {
     private final ArrayDeque<String> checkouts = new ArrayDeque<>();
     private int open;
     private long askedSumMs;
-    private long quickestMs = Long.MAX_VALUE;
+    private long quickestMs = SLOWEST_UNQUEUED_MS;
+    private long restsUntilMs = Long.MIN_VALUE;
 
     /** @param read reads a checkout's challenge and then runs the task, or says that it can't */
     PaceTrial(Leader leader, Loop loop, GatewayBudget budget, BiPredicate<String, Runnable> read) {
@@ -53,9 +60,10 @@ final class PaceTrial {
     }
 
     private boolean isQueueing() {
-        return open > 0
-                && (quickestMs == Long.MAX_VALUE
-                        || (open * loop.nowMs() - askedSumMs) / open > quickestMs + MAX_QUEUE_MS);
+        long nowMs = loop.nowMs();
+        long queuedMs = open == 0 ? 0 : (open * nowMs - askedSumMs) / open - quickestMs - MAX_QUEUE_MS;
+        restsUntilMs = Math.max(restsUntilMs, nowMs + Math.min(MAX_REST_MS, REST_TIMES * queuedMs));
+        return nowMs < restsUntilMs;
     }
 
     private void proceed() {
