@@ -105,5 +105,5 @@ When the budget is short, the less urgent work is refused first:
 
 Captures leave first, then authorizations, then voids, refunds and payouts. None is overtaken for more than 5 s. Polls of pending operations get from 5% to a quarter of the rate, and those of payouts up to another quarter.
 
-Where no rate is known, the same rule uses the pace that the gateway has shown. So all work but checkouts starts slowly, from [36 open calls](bugs/burst-of-refunds-ends-late.md), and a slow refund or payout service
+Where no rate is known, the same rule uses the pace that the gateway has shown. So all work but checkouts starts slowly, from [33 open calls](bugs/burst-of-refunds-ends-late.md), and a slow refund or payout service
 gets only as much as it has lately been settling. While calls go unanswered, the backlog is kept to 12 s of the best recent pace.

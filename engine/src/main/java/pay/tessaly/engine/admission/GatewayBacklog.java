@@ -16,7 +16,7 @@ final class GatewayBacklog {
     private static final double MAX_OUTAGE_BACKLOG_S = 12;
 
     /** So many of one lane may be open in the whole cluster before it has shown a pace. They end in time even at one a second. */
-    private static final double FIRST_CALLS = 36;
+    private static final double FIRST_CALLS = 33;
 
     /** A few calls that are stuck are no outage. */
     private static final int STRAY_OVERDUE_CALLS = 16;
@@ -32,7 +32,7 @@ final class GatewayBacklog {
     private final List<DecayingRate> justReserved = rateOfEach(500);
 
     /** A limit refuses quickly, so an older call that hasn't been refused has got past it. */
-    private final List<DecayingRate> justOpened = rateOfEach(1500);
+    private final List<DecayingRate> justOpened = rateOfEach(2500);
 
     private final List<DecayingRate> refused = rateOfEach(3000);
     private final List<DecayingRate> settled = rateOfEach(1000);

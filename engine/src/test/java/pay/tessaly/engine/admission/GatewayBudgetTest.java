@@ -72,8 +72,21 @@ class GatewayBudgetTest {
     @Test
     void aGatewayThatHasShownNothingGetsOnlyTheCapturesThatASmallOneCouldFinish() {
         assertThat(capturesTaken(8000)).isEqualTo(30);
-        assertThat(30 + capturesTaken(TIMEOUT_MS)).isEqualTo(36);
+        assertThat(30 + capturesTaken(TIMEOUT_MS)).isEqualTo(33);
         assertThat(ask(Work.CHECKOUT)).isNull();
+    }
+
+    @Test
+    void theFirstLimitThatIsLearnedLiftsNoWindow() {
+        for (int rounds = 0; rounds < 6; rounds++) {
+            count(Count.SENT, Priority.REFUND, 30);
+            count(Count.REFUSED, Priority.REFUND, 30);
+            round();
+        }
+        assertThat(budget.mustQueue(Priority.REFUND)).isTrue();
+
+        assertThat(IntStream.range(0, 200).filter(_ -> ask(Work.REFUND) == null).count())
+                .isEqualTo(33);
     }
 
     @Test
