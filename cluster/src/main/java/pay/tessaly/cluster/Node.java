@@ -25,6 +25,7 @@ import pay.tessaly.cluster.archive.tier.SegmentReader;
 import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.directory.Directory;
+import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.directory.Founding;
 import pay.tessaly.cluster.directory.HeartbeatBatcher;
 import pay.tessaly.cluster.directory.Membership;
@@ -155,7 +156,7 @@ public final class Node {
                 warmUp,
                 lineage,
                 membership.folders()::isOld,
-                new Rollbacks(view.health(), lastTime.read().orElse(0)),
+                new Rollbacks(view.health(), lastTime.read().orElse(0), DirectoryCommand.Configure::new),
                 archiver);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
     }

@@ -82,7 +82,7 @@ final class ContinuityWatch implements Continuity {
 
     ContinuityWatch(Reactor reactor, PeerLink link, ShardLog log, Claim claim, Replicas.Shared shared, Shard shard) {
         loop = reactor.loop();
-        notice = new RollbackNotice(reactor, shard.id());
+        notice = new RollbackNotice(reactor, shard.id(), shared.rollbacks().setting);
         this.link = link;
         this.log = log;
         this.claim = claim;

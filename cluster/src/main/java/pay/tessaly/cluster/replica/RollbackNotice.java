@@ -1,7 +1,6 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.Map;
-import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 
@@ -11,11 +10,13 @@ final class RollbackNotice {
     private static final long WRITE_EVERY_MS = 1000;
 
     private final Reactor reactor;
+    private final Rollbacks.SettingCommand setting;
     private final String name;
     private long nextWriteMs = Long.MIN_VALUE;
     private Map<String, String> posted = Map.of();
 
-    RollbackNotice(Reactor reactor, int shard) {
+    RollbackNotice(Reactor reactor, int shard, Rollbacks.SettingCommand setting) {
+        this.setting = setting;
         this.reactor = reactor;
         name = PREFIX + shard;
     }
@@ -38,8 +39,8 @@ final class RollbackNotice {
         long nowMs = reactor.loop().nowMs();
         if (isBroken != posted.containsKey(name) && nowMs >= nextWriteMs) {
             nextWriteMs = nowMs + WRITE_EVERY_MS;
-            var change = new DirectoryCommand.Configure(
-                    reactor.loop().random().nextLong(), name, isBroken ? Long.toString(lostSinceMs) : "");
+            var change =
+                    setting.of(reactor.loop().random().nextLong(), name, isBroken ? Long.toString(lostSinceMs) : "");
             reactor.router().write(Shard.DIRECTORY_ID, change, _ -> {});
         }
     }

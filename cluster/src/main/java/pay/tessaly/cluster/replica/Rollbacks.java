@@ -2,16 +2,25 @@ package pay.tessaly.cluster.replica;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.health.NodeHealth;
 
 /** Those of a node's shards that are known to have lost commits: see {@link ContinuityWatch}. Any thread may use it. */
 public final class Rollbacks {
+    /** Makes the directory's command that changes one setting. */
+    @FunctionalInterface
+    public interface SettingCommand {
+        Encodable of(long id, String name, String value);
+    }
+
+    final SettingCommand setting;
     private final NodeHealth health;
     private final long lastRunMs;
     private final Set<Integer> shards = new ConcurrentSkipListSet<>();
 
-    public Rollbacks(NodeHealth health, long lastRunMs) {
+    public Rollbacks(NodeHealth health, long lastRunMs, SettingCommand setting) {
+        this.setting = setting;
         this.lastRunMs = lastRunMs;
         this.health = health;
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -74,10 +75,13 @@ public final class OldDisks implements Scenario {
         List<MemoryDisk> real = copyWhileOthersAreOut();
         restartOn(copy());
         giveOthersUp();
+        // A drill that moved money at the real gateway would pass for a rollback.
+        world.gateway().intercept(_ -> Response.NO_ANSWER);
         new Saves(world, "drill").submit(most.getFirst());
         time.passMs(SERVING_MS);
         List<MemoryDisk> drilled = copy();
         restartOn(real);
+        world.gateway().intercept(_ -> null);
         saveOnAll();
         restartOn(drilled);
         Violation.unless(
