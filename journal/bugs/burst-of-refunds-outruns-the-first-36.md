@@ -7,7 +7,7 @@
 **Cause.** A refund held its place for 100 ms before its commit, and 200 ms after. Both faded before the first refusal was counted, and the waiting requests took the room.
 
 **Fix.** They fade in 500 and 1,500 ms. That alone still took 123: the first limit that is learned counts on 50 calls a second, and it lifted the window. Now only a declared rate does.
-Counting all open calls under a learned limit let stuck refunds keep others out, so there only the young ones count. One busy run then took 63, so the window is 33, and fades in 2,500 ms.
+Counting all open calls under a learned limit let stuck refunds keep others out, so there only the young ones count. One busy run then took 63, so the window is 33, and fades in 2,000 ms.
 
 **Cost.** A node that has shown no pace takes about 24 requests a second that open no call, such as payouts beyond a balance.
 

@@ -32,7 +32,7 @@ final class GatewayBacklog {
     private final List<DecayingRate> justReserved = rateOfEach(500);
 
     /** A limit refuses quickly, so an older call that hasn't been refused has got past it. */
-    private final List<DecayingRate> justOpened = rateOfEach(2500);
+    private final List<DecayingRate> justOpened = rateOfEach(2000);
 
     private final List<DecayingRate> refused = rateOfEach(3000);
     private final List<DecayingRate> settled = rateOfEach(1000);
