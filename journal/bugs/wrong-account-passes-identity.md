@@ -15,4 +15,6 @@ An account still passes if the books know no open operation there. Then nothing 
 
 **Cost.** Until something has settled at a gateway, a starting node calls it only once the checkout shards have answered.
 
+**Open.** While the books have no hold either, another account still passes. An authorization whose answer was lost is then left at the first. No fix has been tried, and `andBeforeAnyAuthorizationWasAnswered` is expected to fail.
+
 **Test.** `OtherAccountTest`, and in `GatewayIdentityTest` `anotherAccountAtTheSameAddressIsRefusedBeforeAnythingHasSettled` and `soIsOneWhoseFirstRowsAreAlikeAndHaveNoReference`.

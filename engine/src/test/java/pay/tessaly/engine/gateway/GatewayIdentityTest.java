@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.OperationRef;
@@ -197,6 +198,16 @@ class GatewayIdentityTest {
                         .isProved())
                 .isFalse();
         assertThat(settings).doesNotContainKey(GatewayIdentity.markSetting(0));
+    }
+
+    @Test
+    @ExpectedToFail(value = "wrong-account-passes-identity", withExceptions = AssertionError.class)
+    void andBeforeAnyAuthorizationWasAnswered() {
+        start("founded", EMPTY);
+
+        assertThat(start("founded", page("1,op_1,capture,other:c:1:a:1,p,USD,5,t\n"))
+                        .isProved())
+                .isFalse();
     }
 
     private void hold() {

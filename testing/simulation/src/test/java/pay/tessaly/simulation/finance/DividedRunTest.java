@@ -6,6 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Response;
 
@@ -74,6 +75,18 @@ class DividedRunTest {
         shop.call(go.split(" ", -1)[0], go.split(" ", -1)[1], "");
         shop.time.passMs(5000);
         assertThat(shop.run("r")).isEqualTo("completed 2500");
+    }
+
+    @Test
+    @ExpectedToFail(value = "slow-feed-holds-all-payouts-after-restart", withExceptions = AssertionError.class)
+    void theRestGoesOnAfterARestartThoughAnotherGatewayIsSlow() {
+        letTheBankPay();
+        shop.restartAll();
+        shop.sell(2, "other", 700);
+        shop.startRun("later");
+        shop.time.passMs(5000);
+
+        assertThat(shop.run("later")).isEqualTo("completed 700");
     }
 
     @Test

@@ -14,6 +14,14 @@ class OpenAnswersTest {
     private static final String ORDER = ApiWorld.order("c", 9, "'payment_method':'t'");
 
     @Test
+    @ExpectedToFail(value = "card-number-is-stored", withExceptions = AssertionError.class)
+    void aCardThatIsAlsoABarcodeIsRefused() {
+        String order = ApiWorld.order("c", 9, "'payment_method':'t','metadata':{'note':'4222222222008'}");
+
+        assertThat(new ApiWorld().call(order).status()).isEqualTo(422);
+    }
+
+    @Test
     @ExpectedToFail(value = "repeat-gets-429", withExceptions = AssertionError.class)
     void theRepeatOfASavedOrderGetsThroughAnOverload() {
         ApiWorld api = new ApiWorld();
