@@ -16,6 +16,7 @@ import pay.tessaly.cluster.store.ShardStore;
 final class HistoryRepair {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryRepair.class);
     private static final long RETRY_MS = 250;
+    private static final int TERMS_TOLD = 2;
 
     /** Peers that are starting, or repairing the same file, answer well within this. */
     private static final long PATIENCE_MS = 10_000;
@@ -94,6 +95,15 @@ final class HistoryRepair {
             if (records != null && records.length == 0) {
                 // The record is in an entry that the peer has yet to apply, and it may be waiting for this replica.
                 peer.committed(log.applied());
+                // One that lags lacks that entry, and may be unable to catch up until this repair is done.
+                peer.lineage(theirs -> {
+                    if (theirs != null) {
+                        log.lineage()
+                                .termEndsAfter(theirs.end())
+                                .limit(TERMS_TOLD)
+                                .forEach(peer::committed);
+                    }
+                });
             }
             if (records == null || new Records(records, position).next() == null) {
                 retryLater();

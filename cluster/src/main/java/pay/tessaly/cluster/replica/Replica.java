@@ -21,6 +21,7 @@ import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardLog;
 import pay.tessaly.cluster.store.ShardStore;
@@ -109,10 +110,15 @@ final class Replica {
     }
 
     /** On the word of a peer that has applied this entry. It needs the records, and the group may have no leader until then. */
-    private void applyUpTo(LogPosition committed) {
+    private void applyUpTo(LogPosition applied) {
         ShardLog log = store.log();
+        // Each earlier entry of its term has committed with it.
+        LogPosition committed = log.unapplied().stream()
+                .map(LogItem::position)
+                .filter(entry -> entry.term() == applied.term() && entry.index() <= applied.index())
+                .reduce(LogPosition.EMPTY, LogPosition::max);
         StateMachine loaded = requireNonNull(stateMachine).current();
-        if (log.applied().index() >= committed.index() || !log.has(committed) || (voter != null && voter.isLeader())) {
+        if (log.applied().index() >= committed.index() || (voter != null && voter.isLeader())) {
             return;
         }
         if (voter != null) {

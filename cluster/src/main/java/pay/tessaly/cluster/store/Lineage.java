@@ -57,6 +57,14 @@ public record Lineage(List<Sample> samples, LogPosition end) implements Encodabl
         return new Lineage(newest(RECENT_SAMPLES), end);
     }
 
+    /** The last committed entry of each term that ended after this entry, in order. */
+    public Stream<LogPosition> termEndsAfter(LogPosition entry) {
+        return samples.stream()
+                .filter(sample -> sample.previousTerm != sample.position.term())
+                .map(sample -> new LogPosition(sample.previousTerm, sample.position.index() - 1))
+                .filter(entry::isBefore);
+    }
+
     private List<Sample> newest(int count) {
         return samples.subList(Math.max(0, samples.size() - count), samples.size());
     }
