@@ -29,7 +29,7 @@ final class GatewayBacklog {
     private final List<DecayingRate> reserved = rateOfEach(1000);
 
     /** The same, fading sooner, so that requests which open no call don't keep the first calls. */
-    private final List<DecayingRate> justReserved = rateOfEach(500);
+    private final List<DecayingRate> justReserved = rateOfEach(200);
 
     /** A limit refuses quickly, so an older call that hasn't been refused has got past it. */
     private final List<DecayingRate> justOpened = rateOfEach(2000);
