@@ -10,4 +10,7 @@
 
 **Cost.** One more number in the file `witnessed`.
 
+**A second form,** from seed 64 of `broken-bounds`. A refilled node was current, but cleared its folder's mark only at its next tick. Another disk was wiped before that, and after a blackout the shard halted on two lost folders.
+An old folder now looks every 10 ms whether it has caught up. A halt is still possible within that time and the mark's write.
+
 **Test.** `WaitingPeerTest.aWitnessThatMissedARefillMakesNoCurrentFolderLookOld`.

@@ -27,6 +27,7 @@ public final class FolderWitness {
     private static final Logger LOG = LoggerFactory.getLogger(FolderWitness.class);
     private static final String FILE = "witnessed";
     private static final long SAVE_EVERY_MS = 1000;
+    private static final long LOOK_EVERY_MS = 10;
 
     /** In the file, in place of a node's name. */
     private static final String BASE = "";
@@ -48,6 +49,7 @@ public final class FolderWitness {
     private long nextSaveMs;
     private boolean isUnsaved;
     private boolean hasCaughtUp;
+    private boolean isLookDue;
     private volatile boolean isOld;
 
     FolderWitness(Reactor reactor, String self, Disk disk, Executor worker, BiConsumer<String, Gossip> send) {
@@ -82,6 +84,13 @@ public final class FolderWitness {
         if (!reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_6)) {
             return;
         }
+        noteCatchingUp();
+        var progress = new Gossip.Synced(self, hasCaughtUp ? synced.getAsLong() : Gossip.Synced.STARTING);
+        peers.forEach(peer -> send.accept(peer, progress));
+    }
+
+    /** An operator may take the next disk out as soon as this node is current, so an old folder looks often. */
+    private void noteCatchingUp() {
         if (!hasCaughtUp && areReplicasCurrent()) {
             hasCaughtUp = true;
             setOld(false);
@@ -90,9 +99,14 @@ public final class FolderWitness {
             base = furthestWitnessed;
             isUnsaved = true;
         }
-        var progress = new Gossip.Synced(self, hasCaughtUp ? synced.getAsLong() : Gossip.Synced.STARTING);
-        peers.forEach(peer -> send.accept(peer, progress));
         saveIfDue();
+        if (isOld && !isLookDue) {
+            isLookDue = true;
+            reactor.loop().schedule(LOOK_EVERY_MS, () -> {
+                isLookDue = false;
+                noteCatchingUp();
+            });
+        }
     }
 
     private boolean areReplicasCurrent() {
