@@ -2,7 +2,9 @@ package pay.tessaly.simulation.scale;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,12 +21,10 @@ import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
 /**
- * A key is revoked while some nodes are away, and its holder keeps trying every node. Once the revocation is answered, the
+ * A key of each kind is revoked while some nodes are away, and its holder keeps trying every node. Once the revocation is answered, the
  * key works nowhere, and every node that is connected hears of it. Another key works throughout, even with no directory.
  */
 public final class Decisions implements Scenario {
-    private static final String PROBE = "/v1/node/checkouts";
-
     private enum Absence {
         KILLED,
         CUT_OFF,
@@ -38,9 +38,9 @@ public final class Decisions implements Scenario {
 
     private final World world;
     private final Timeline time;
-    private final String leaked;
-    private final String kept;
-    private long revokedUs = Long.MAX_VALUE;
+    private final List<ScopedKey> leaked;
+    private final List<ScopedKey> kept;
+    private final Map<ScopedKey, Long> revokedUs = new HashMap<>();
 
     public static Shape shape(Timeline time) {
         return Shape.small(time)
@@ -65,9 +65,9 @@ public final class Decisions implements Scenario {
     private Decisions(World world, List<Absence> absences) {
         this.world = world;
         time = world.time();
-        leaked = createKey("leaked");
-        kept = createKey("kept");
-        time.repeat(10, world::isFaulty, this::tryLeakedKey);
+        leaked = ScopedKey.create(world, "leaked");
+        kept = ScopedKey.create(world, "kept");
+        time.repeat(10, world::isFaulty, () -> leaked.forEach(this::tryLeakedKey));
         time.passMs(time.between(100, 3000));
 
         Absence absence = time.any(absences);
@@ -79,9 +79,11 @@ public final class Decisions implements Scenario {
                 .map(machine -> begin(absence, machine, away))
                 .toList();
         time.passMs(time.between(10, 8000));
-        Reply reply = world.client().await(anyAndThenNoneOf(away), "DELETE", "/v1/keys/leaked", "");
-        Violation.unless(reply.isSuccess(), "the key wasn't revoked: %s", reply);
-        revokedUs = time.nowUs();
+        for (ScopedKey key : time.chance(0.5) ? leaked : leaked.reversed()) {
+            Reply reply = world.client().await(anyAndThenNoneOf(away), "DELETE", key.path(), "");
+            Violation.unless(reply.isSuccess(), "the key wasn't revoked: %s", reply);
+            revokedUs.put(key, time.nowUs());
+        }
 
         boolean stillHears = keepsLink || absence == Absence.DISK_STALLED;
         await(machine -> (away.contains(machine) && !stillHears) || knows(machine), 15_000, "hear of the revocation");
@@ -103,15 +105,12 @@ public final class Decisions implements Scenario {
         };
     }
 
-    private String createKey(String name) {
-        return world.client()
-                .await("POST", "/v1/keys", "{\"name\": \"" + name + "\", \"scope\": \"checkout\"}")
-                .text("key");
-    }
-
-    private void tryLeakedKey() {
-        world.client().callWithKey(leaked, world.anyMachine(), "GET", PROBE, "", reply -> {
-            Violation.unless(!reply.isSuccess() || reply.sentUs() < revokedUs, "a revoked key worked: %s", reply);
+    private void tryLeakedKey(ScopedKey key) {
+        key.tryAt(world, world.anyMachine(), reply -> {
+            Violation.unless(
+                    !reply.isSuccess() || reply.sentUs() < revokedUs.getOrDefault(key, Long.MAX_VALUE),
+                    "a revoked key worked: %s",
+                    reply);
             time.count("calls with the leaked key that got " + reply.status(), 1);
         });
     }
@@ -173,9 +172,10 @@ public final class Decisions implements Scenario {
                 && machine.node().view().health().report().failures().isEmpty();
     }
 
-    private static boolean knows(Machine machine) {
+    private boolean knows(Machine machine) {
         Placement newest = machine.isUp() ? machine.node().view().settings().newest() : null;
-        return newest != null && newest.settings().containsKey("revoked-key/leaked");
+        return newest != null
+                && leaked.stream().allMatch(key -> newest.settings().containsKey("revoked-key/" + key.name()));
     }
 
     private void await(Predicate<Machine> done, long limitMs, String what) {
@@ -196,15 +196,15 @@ public final class Decisions implements Scenario {
                     world.machines().stream().filter(Machine::isUp).toList()) {
                 String why = machine.node().whyNotReady();
                 Violation.unless(why.isEmpty(), "with no directory, %s is unready: %s", machine, why);
-                world.client()
-                        .callWithKey(
-                                kept,
-                                machine,
-                                "GET",
-                                PROBE,
-                                "",
-                                reply -> Violation.unless(
-                                        reply.isSuccess(), "with no directory, a good key failed: %s", reply));
+                kept.forEach(key -> key.tryAt(
+                        world,
+                        machine,
+                        reply -> Violation.unless(
+                                reply.isSuccess()
+                                        || (reply.status() == 503
+                                                && !key.scope().equals("checkout")),
+                                "with no directory, a good key failed: %s",
+                                reply)));
             }
         }
         time.passMs(100);

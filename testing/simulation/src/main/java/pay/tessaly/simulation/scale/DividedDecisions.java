@@ -19,11 +19,10 @@ import pay.tessaly.simulation.world.World;
  * works nowhere, or the answer is 504 and names every node at which it still does. After the heal the revocation succeeds.
  */
 public final class DividedDecisions implements Scenario {
-    private static final String KEY = "/v1/keys/leaked";
 
     private final World world;
     private final Timeline time;
-    private final String leaked;
+    private final List<ScopedKey> leaked;
 
     public static Shape shape(Timeline time) {
         return Shape.small(time)
@@ -35,9 +34,7 @@ public final class DividedDecisions implements Scenario {
     public DividedDecisions(World world) {
         this.world = world;
         time = world.time();
-        leaked = world.client()
-                .await("POST", "/v1/keys", "{\"name\": \"leaked\", \"scope\": \"checkout\"}")
-                .text("key");
+        leaked = ScopedKey.create(world, "leaked");
         time.passMs(2000);
         Shard directory = world.placement().orElseThrow().shard(Shard.DIRECTORY_ID);
         Machine office = world.machine(directory.node(0));
@@ -56,7 +53,12 @@ public final class DividedDecisions implements Scenario {
         near.forEach(Machine::start);
         time.passMs(6000);
 
-        Reply revoked = await(then -> world.client().call(office, "DELETE", KEY, "", then));
+        leaked.forEach(key -> revoke(key, office));
+        cures.forEach(Runnable::run);
+    }
+
+    private void revoke(ScopedKey key, Machine office) {
+        Reply revoked = await(then -> world.client().call(office, "DELETE", key.path(), "", then));
         time.count("revocations that got " + revoked.status(), 1);
         if (!revoked.isSuccess()) {
             Violation.unless(revoked.status() == 504, "the revocation got %s", revoked);
@@ -65,21 +67,19 @@ public final class DividedDecisions implements Scenario {
         List<String> named = List.of(revoked.body().path("detail").asString("").split(",? "));
         for (Machine machine : world.machines()) {
             Violation.unless(
-                    !accepts(machine) || named.contains(machine.name()),
+                    !accepts(machine, key) || named.contains(machine.name()),
                     "the key works at %s after %s",
                     machine,
                     revoked);
         }
-        cures.forEach(Runnable::run);
     }
 
     private Runnable cut(List<Machine> from, List<Machine> to) {
         return world.wires().add(new Wires.Trouble(Set.copyOf(from), Set.copyOf(to), 1, 0, false));
     }
 
-    private boolean accepts(Machine machine) {
-        return await(then -> world.client().callWithKey(leaked, machine, "GET", "/v1/node/checkouts", "", then))
-                .isSuccess();
+    private boolean accepts(Machine machine, ScopedKey key) {
+        return await(then -> key.tryAt(world, machine, then)).isSuccess();
     }
 
     private Reply await(Consumer<Consumer<Reply>> call) {
@@ -96,7 +96,10 @@ public final class DividedDecisions implements Scenario {
 
     @Override
     public void inspect() {
-        Violation.unless(world.client().await("DELETE", KEY, "").isSuccess(), "the key wasn't revoked");
-        world.machines().forEach(machine -> Violation.unless(!accepts(machine), "the key works at %s", machine));
+        for (ScopedKey key : leaked) {
+            Violation.unless(world.client().await("DELETE", key.path(), "").isSuccess(), "the key wasn't revoked");
+            world.machines()
+                    .forEach(machine -> Violation.unless(!accepts(machine, key), "the key works at %s", machine));
+        }
     }
 }
