@@ -283,6 +283,10 @@ public final class Exchange {
         effects++;
     }
 
+    public boolean hasEffects() {
+        return effects > 0;
+    }
+
     /** See {@link DirectoryWrites#configure}. */
     public void configure(String name, String value, Runnable then) {
         new DirectoryWrites(this).configure(name, value, then);

@@ -3,7 +3,6 @@ package pay.tessaly.api.payments;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -259,27 +258,21 @@ public final class PaymentRoutes {
         }
         int shard =
                 exchange.placement().owner(ShardKinds.LEDGER, asked.seller()).id();
-        var ticket = new FundsTicket(exchange.reactor(), shard, asked.currency(), asked.amount());
-        ticket.read(asked.seller(), elsewhere -> {
-            exchange.run(() -> call.write(
-                    new LedgerCommand.PayOut(
-                            asked.seller(),
-                            asked.id(),
-                            asked.currency(),
-                            asked.amount(),
-                            asked.origin(),
-                            orNone(elsewhere, exchange)),
-                    resent));
-            ticket.leaveWhen(call::isWritten);
+        call.write(asked, resent, write -> {
+            var ticket = new FundsTicket(exchange.reactor(), shard, asked.currency(), asked.amount());
+            ticket.read(asked, withFunds -> {
+                exchange.run(() -> write.accept(withFunds == null ? withoutFunds(asked, exchange) : withFunds));
+                ticket.leaveWhen(() -> withFunds == null || call.isWritten());
+            });
         });
     }
 
     /** Without the other shards' holdings, a shard at V0_6 answers a repeat and refuses a new payout. An earlier one would guess. */
-    private static Holdings orNone(@Nullable Holdings elsewhere, Exchange exchange) {
-        if (elsewhere == null && !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)) {
+    private static LedgerCommand.PayOut withoutFunds(LedgerCommand.PayOut asked, Exchange exchange) {
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)) {
             throw Problem.unavailable(OtherHoldings.UNKNOWN);
         }
-        return elsewhere == null ? Holdings.NONE : elsewhere;
+        return asked;
     }
 
     /** With the gateway that it prefers. The shard's leader may choose another. */

@@ -96,12 +96,15 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
     }
 
     @Override
-    public void write(Exchange exchange, Shard shard, Transfer transfer, Consumer<Decoder> then) {
+    public void write(
+            Exchange exchange, Shard shard, Transfer transfer, Completion completion, Consumer<Decoder> then) {
         OperationRef ref = transfer.firstAttempt();
-        Runnable asNew = () -> exchange.write(shard, transfer, then);
+        Runnable asNew = () -> DIRECT.write(exchange, shard, transfer, completion, then);
         // The books may have the row of a payout that the search misses.
-        Runnable ifNew =
-                onceResumed(exchange, () -> writeUnlessItFails(exchange, shard, transfer.unlessItFails(), then, asNew));
+        Runnable ifNew = onceResumed(
+                exchange,
+                () -> completion.complete(whole -> writeUnlessItFails(
+                        exchange, shard, whole.unlessItFails(), then, () -> exchange.write(shard, whole, then))));
         Runnable ifUntraced = transfer instanceof CheckoutCommand.AskRefund refund
                         && !hasResumed(exchange)
                         && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)
@@ -244,19 +247,13 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
     private static void writeUnlessItFails(
             Exchange exchange, Shard shard, Command command, Consumer<Decoder> then, Runnable ifItFails) {
         exchange.requireLevel(command.since());
-        exchange.reactor()
-                .router()
-                .write(
-                        shard.id(),
-                        command,
-                        ok -> verdict(ok) != Verdict.OK,
-                        answer -> exchange.run(() -> {
-                            if (verdict(answer) == Verdict.WOULD_FAIL) {
-                                ifItFails.run();
-                            } else {
-                                then.accept(Exchange.open(answer));
-                            }
-                        }));
+        exchange.commit(shard.id(), command, ok -> verdict(ok) != Verdict.OK, answer -> {
+            if (verdict(answer) == Verdict.WOULD_FAIL) {
+                ifItFails.run();
+            } else {
+                then.accept(Exchange.open(answer));
+            }
+        });
     }
 
     private static Verdict verdict(Answer answer) {

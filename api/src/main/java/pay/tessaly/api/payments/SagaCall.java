@@ -156,7 +156,11 @@ final class SagaCall<S extends Saga> {
     }
 
     void write(Transfer transfer, ResentPayments resent) {
-        resent.ifNeeded(exchange, rulesIfUntraced).write(exchange, shard, transfer, this::onSaga);
+        write(transfer, resent, then -> then.accept(transfer));
+    }
+
+    void write(Transfer transfer, ResentPayments resent, PaymentWrites.Completion completion) {
+        resent.ifNeeded(exchange, rulesIfUntraced).write(exchange, shard, transfer, completion, this::onSaga);
         trace();
     }
 
@@ -171,9 +175,9 @@ final class SagaCall<S extends Saga> {
         exchange.read(shard, new Query.Find(key, Query.Until.NOW, 0), this::onSaga);
     }
 
-    /** Whether its write has ended, in any way. */
+    /** Whether its write is known to be saved, or never to be. */
     boolean isWritten() {
-        return hasSaga || exchange.isAnswered();
+        return hasSaga || (exchange.isAnswered() && !exchange.hasEffects());
     }
 
     private void onSaga(Decoder answer) {

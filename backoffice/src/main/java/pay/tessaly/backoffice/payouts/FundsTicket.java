@@ -13,20 +13,21 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.finance.LeaderTime;
 import pay.tessaly.money.journal.GatewayChoice;
 import pay.tessaly.money.journal.Holdings;
+import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Reply;
 
 /**
- * A place in the home shard's queue, from before a reading of the gateways' funds until the payouts that rely on it are committed.
- * Of two shards that want the same money, the later therefore sees the other's payout, or its place.
+ * A place in the home shard's queue, from before a reading of the gateways' funds until the paying shard's leader has the payouts
+ * that rely on it. Of two shards that want the same money, the later therefore sees the other's payout, or its place.
  */
 public final class FundsTicket {
     private static final long POLL_MS = 20;
-    private static final long RENEW_MS = 400;
 
-    /** No write takes longer. */
-    private static final long WRITE_MS = 10_000;
+    /** The rest allows for clocks that run at different speeds. */
+    private static final long TRUSTED_MS = FinanceQuery.PLACE_KEPT_MS * 9 / 10;
 
     private final Reactor reactor;
     private final int shard;
@@ -34,10 +35,9 @@ public final class FundsTicket {
     private final long amount;
     private final String id;
     private final long giveUpMs;
-    private boolean isHeld;
 
-    /** Until then, it has kept its place without a gap since it last asked what is ahead. */
-    private long keptUntilMs = Long.MAX_VALUE;
+    /** Until then, it has the place that it had when it last asked what is ahead. */
+    private long keptUntilMs = Long.MIN_VALUE;
 
     public FundsTicket(Reactor reactor, int shard, String currency, long amount) {
         this.reactor = reactor;
@@ -55,15 +55,30 @@ public final class FundsTicket {
     /**
      * For a single payout. It waits while those ahead may empty its gateway.
      *
-     * @param then gets the other shards' holdings, or null if they aren't known in time
+     * @param then gets the payout with the other shards' holdings, or null if they aren't known in time
      */
-    public void read(String seller, Consumer<@Nullable Holdings> then) {
-        readInTurn(seller, holdings -> then.accept(hasKeptPlace() ? holdings : null));
+    public void read(LedgerCommand.PayOut asked, Consumer<LedgerCommand.@Nullable PayOut> then) {
+        if (id.isEmpty()) {
+            readInTurn(asked.seller(), read -> then.accept(read == null ? null : asked.beside(read, null)));
+            return;
+        }
+        reactor.router().read(shard, new Query.OfFinance(FinanceQuery.Subject.LEADER_TIME.of("")), 0, answer -> {
+            if (answer instanceof Answer.Ok ok) {
+                // The leader's clock is past this by now, so a deadline that is counted from it comes early.
+                LeaderTime told = LeaderTime.read(Reply.valueOf(ok.body()));
+                long toldMs = reactor.loop().nowMs();
+                readInTurn(
+                        asked.seller(),
+                        read -> then.accept(read == null ? null : asked.beside(read, told.plus(keptUntilMs - toldMs))));
+            } else {
+                then.accept(null);
+            }
+        });
     }
 
     /** If not, another payout may have been let through that a reading lacks. */
     boolean hasKeptPlace() {
-        return reactor.loop().nowMs() <= keptUntilMs;
+        return id.isEmpty() || reactor.loop().nowMs() < keptUntilMs;
     }
 
     private void readInTurn(String seller, Consumer<@Nullable Holdings> then) {
@@ -122,12 +137,10 @@ public final class FundsTicket {
             ahead.accept(0);
             return;
         }
-        if (!isHeld) {
-            isHeld = true;
-            renewLater();
-        }
-        send(amount, false, answer -> {
+        long sentMs = reactor.loop().nowMs();
+        send(amount, answer -> {
             if (answer instanceof Answer.Ok ok && reactor.loop().nowMs() < giveUpMs) {
+                keptUntilMs = sentMs + TRUSTED_MS;
                 ahead.accept(Reply.valueOf(ok.body()).number());
             } else {
                 giveUp.run();
@@ -135,40 +148,24 @@ public final class FundsTicket {
         });
     }
 
-    private void renewLater() {
-        reactor.loop().schedule(RENEW_MS, () -> {
-            if (isHeld && reactor.loop().nowMs() < giveUpMs + WRITE_MS) {
-                send(amount, true, _ -> {});
-                renewLater();
-            }
-        });
-    }
-
+    /** @param isOver whether no payout that relies on it can still reach a leader. If that stays unknown, the place lapses */
     public void leaveWhen(BooleanSupplier isOver) {
         if (id.isEmpty()) {
             return;
         }
         if (isOver.getAsBoolean()) {
-            isHeld = false;
-            send(0, false, _ -> {});
-        } else {
+            send(0, _ -> {});
+        } else if (hasKeptPlace()) {
             reactor.loop().schedule(POLL_MS, () -> leaveWhen(isOver));
         }
     }
 
-    private void send(long wanted, boolean isRenewal, Consumer<Answer> then) {
+    private void send(long wanted, Consumer<Answer> then) {
         int home = reactor.view()
                 .newest()
                 .shards(ShardKinds.LEDGER)
                 .get(Finance.HOME)
                 .id();
-        long sentMs = reactor.loop().nowMs();
-        reactor.router()
-                .read(home, new Query.OfFinance(FinanceQuery.queue(id, currency, wanted, isRenewal)), 0, answer -> {
-                    if (answer instanceof Answer.Ok && (!isRenewal || hasKeptPlace())) {
-                        keptUntilMs = sentMs + FinanceQuery.PLACE_KEPT_MS;
-                    }
-                    then.accept(answer);
-                });
+        reactor.router().read(home, new Query.OfFinance(FinanceQuery.queue(id, currency, wanted)), 0, then);
     }
 }

@@ -138,7 +138,7 @@ public final class RunDriver {
         }
         RunFunds others = funds.computeIfAbsent(sweep.run(), _ -> new RunFunds(reactor, shard));
         RunFunds.Reading read = chooses
-                ? others.read(sweep, takesTurns, POLL_MS_PER_SHARD * shards().size())
+                ? others.read(sweep, ready > 0, takesTurns, POLL_MS_PER_SHARD * shards().size())
                 : RunFunds.Reading.NEEDLESS;
         if (read == null) {
             return false;

@@ -4,14 +4,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Sweep;
 import pay.tessaly.money.finance.Sweeps;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 
-/** What a run's steps know of the other ledger shards: their holdings, and whether it is this shard's {@link Sweeps.Turn}. A reading on turn serves one step. */
+/** What a run's steps know of the other ledger shards: their holdings, and whether it is this shard's {@link Sweeps.Turn}. A reading is made at the front of the queue, and serves one step. */
 final class RunFunds {
     /** A reading that no step uses by then gives up its place in the queue. */
     private static final long USED_WITHIN_MS = 50;
@@ -28,7 +27,7 @@ final class RunFunds {
     private long dueMs = Long.MIN_VALUE;
     private int readings;
     private boolean isNext;
-    private Runnable leave = () -> {};
+    private @Nullable FundsTicket place;
 
     RunFunds(Reactor reactor, int shard) {
         this.reactor = reactor;
@@ -37,20 +36,25 @@ final class RunFunds {
 
     /** Null if there is no recent one. It also starts the next, if that is due. */
     @Nullable
-    Reading read(Sweep sweep, boolean takesTurns, long everyMs) {
+    Reading read(Sweep sweep, boolean hasReadyParts, boolean takesTurns, long everyMs) {
 
-        if (reactor.loop().nowMs() < dueMs || (latest != null && latest.isOnTurn)) {
+        if (place != null && !place.hasKeptPlace()) {
+            endStep();
+        }
+        if (reactor.loop().nowMs() < dueMs || latest != null) {
             return latest;
         }
         dueMs = Long.MAX_VALUE;
-        boolean queues = !takesTurns || (isNext && sweep.hasAccountsLeft());
+        boolean queues = !takesTurns || hasReadyParts || (isNext && sweep.hasAccountsLeft());
         var ticket = new FundsTicket(reactor, shard, sweep.currency(), ANY_AMOUNT);
-        leave = () -> ticket.leaveWhen(() -> true);
+        place = ticket;
         Consumer<@Nullable Holdings> take = sum -> {
-            latest = sum == null || !ticket.hasKeptPlace() ? null : new Reading(sum, queues && isNext);
-            boolean isOnTurn = latest != null && latest.isOnTurn;
+            latest = sum != null && queues && ticket.hasKeptPlace() && (isNext || hasReadyParts)
+                    ? new Reading(sum, isNext)
+                    : null;
+            boolean isOnTurn = latest != null && isNext && sweep.hasAccountsLeft();
             dueMs = reactor.loop().nowMs() + (isOnTurn && takesTurns ? 0 : everyMs);
-            if (isOnTurn) {
+            if (latest != null) {
                 int number = ++readings;
                 reactor.loop().schedule(USED_WITHIN_MS, () -> {
                     if (number == readings) {
@@ -58,7 +62,7 @@ final class RunFunds {
                     }
                 });
             } else if (queues) {
-                leave.run();
+                ticket.leaveWhen(() -> true);
             }
         };
         isNext = true;
@@ -77,12 +81,11 @@ final class RunFunds {
         return latest;
     }
 
-    /** Must follow each use of a reading. A read of this shard is answered once what was proposed before it has been applied. */
+    /** Must follow each use of a reading, in the same task. */
     void endStep() {
-        if (latest != null && latest.isOnTurn) {
+        if (place != null && latest != null) {
             latest = null;
-            Runnable then = leave;
-            reactor.router().read(shard, new Query.OfFinance(Subject.NOTICES.of("")), 0, _ -> then.run());
+            place.leaveWhen(() -> true);
         }
     }
 

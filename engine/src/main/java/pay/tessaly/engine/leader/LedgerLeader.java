@@ -35,7 +35,7 @@ public final class LedgerLeader extends SagaLeader {
     private final LedgerDuties duties;
     private final TimedReleases releases;
     private final LedgerScreen screen;
-    private final PayoutQueue queue = new PayoutQueue(context.reactor().loop().nowMs());
+    private final FundsDesk funds;
     private final Runnable stopMeasuring;
     private boolean hasOldPayouts = true;
 
@@ -44,7 +44,8 @@ public final class LedgerLeader extends SagaLeader {
         this.ledger = ledger;
 
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
-        screen = new LedgerScreen(context, ledger, calls, releases);
+        funds = new FundsDesk(context.reactor().loop(), leader, ledger.finance());
+        screen = new LedgerScreen(context, ledger, calls, releases, funds);
         duties = backOffice.start(leader, new AdmittedRuns(context, screen, admission));
         stopMeasuring = context.meters().watch(releases::measure);
         if (recovery != null) {
@@ -136,14 +137,21 @@ public final class LedgerLeader extends SagaLeader {
     }
 
     @Override
+    void read(Query query, Consumer<Answer> reply) {
+        if (query instanceof Query.OfFinance(FinanceQuery asked)
+                && asked.subject().tellsFunds()) {
+            funds.readOnceApplied(() -> super.read(query, reply), reply);
+        } else {
+            super.read(query, reply);
+        }
+    }
+
+    @Override
     Reply answer(Query query) {
         Journal journal = ledger.journal();
         return switch (query) {
             case Query.SellerTotals(String seller, String currency) -> Reply.of(journal.sellerTotals(seller, currency));
-            case Query.OfFinance(FinanceQuery asked) ->
-                asked.subject() == FinanceQuery.Subject.QUEUE
-                        ? queue.answer(asked, context.reactor().loop().nowMs())
-                        : ledger.finance().answer(asked);
+            case Query.OfFinance(FinanceQuery asked) -> funds.answer(asked);
             case Query.OfLedger asked -> asked.query().answer(ledger);
             case Query.ShardTotals() -> Reply.of(out -> Journal.writeTotals(journal.shardTotals(), out));
             case Query.JournalFrom(long position, int limit) -> JournalPage.scan(context.history(), position, limit);

@@ -12,11 +12,13 @@ import pay.tessaly.money.saga.Saga;
 final class LedgerScreen extends SagaScreen<LedgerCommand> {
     private final Ledger ledger;
     private final TimedReleases releases;
+    private final FundsDesk funds;
 
-    LedgerScreen(ShardContext context, Ledger ledger, Calls calls, TimedReleases releases) {
+    LedgerScreen(ShardContext context, Ledger ledger, Calls calls, TimedReleases releases, FundsDesk funds) {
         super(context, ledger, calls);
         this.ledger = ledger;
         this.releases = releases;
+        this.funds = funds;
     }
 
     @Override
@@ -60,7 +62,7 @@ final class LedgerScreen extends SagaScreen<LedgerCommand> {
             return Answer.unavailable("the ledger is still sorting its older entries by gateway");
         }
         return roster.retired().places().allMatch(asked.elsewhere().retired()::has)
-                ? null
+                ? funds.refusalIfPast(asked.staleAt())
                 : Answer.unavailable("the node that was asked has yet to hear that a gateway is retired");
     }
 

@@ -11,26 +11,25 @@ import pay.tessaly.money.saga.Reply;
 class PayoutQueueTest {
     private final PayoutQueue queue = new PayoutQueue(0);
 
-    private long ahead(String ticket, long amount, boolean isRenewal, long nowMs) {
+    private long ahead(String ticket, long amount, long nowMs) {
         Encoder out = new Encoder();
-        queue.answer(FinanceQuery.queue(ticket, "USD", amount, isRenewal), nowMs)
-                .writeReply(out);
+        queue.answer(FinanceQuery.queue(ticket, "USD", amount), nowMs).writeReply(out);
         return Reply.valueOf(new Decoder(out.toBytes())).number();
     }
 
     @Test
-    void aPayoutThatAnEarlierLeaderLetThroughIsAheadOfThoseThatCameFirstHere() {
-        assertThat(ahead("new", 5, false, 10)).isGreaterThanOrEqualTo(700);
-        ahead("old", 700, true, 400);
-
-        assertThat(ahead("new", 5, false, 1000)).isEqualTo(700);
+    void aNewLeaderLetsNobodyThroughWhileAnEarlierOnesPlacesLast() {
+        assertThat(ahead("new", 5, 10)).isEqualTo(Long.MAX_VALUE);
+        assertThat(ahead("new", 5, FinanceQuery.PLACE_KEPT_MS - 1)).isEqualTo(Long.MAX_VALUE);
+        assertThat(ahead("new", 5, FinanceQuery.PLACE_KEPT_MS)).isZero();
     }
 
     @Test
-    void oneThatAsksAgainGoesBehindTheOthersThatWereInherited() {
-        ahead("first", 700, true, 300);
-        ahead("second", 5, true, 400);
-
-        assertThat(ahead("second", 5, false, 1000)).isEqualTo(700);
+    void oneThatAsksAgainKeepsItsPlaceUnlessThatHasLapsed() {
+        ahead("first", 700, 2000);
+        ahead("second", 5, 3000);
+        assertThat(ahead("first", 700, 3100)).isZero();
+        assertThat(ahead("second", 5, 4000)).isEqualTo(700);
+        assertThat(ahead("first", 700, 5000)).isEqualTo(5);
     }
 }

@@ -127,7 +127,7 @@ public final class Finance implements Encodable {
                     gatewayFunds.in(id).write(out);
                     out.number(gatewayFunds.homeOf(balances.find(query.seller(), id)));
                 });
-            case QUEUE -> Verdict.NOT_FOUND;
+            case QUEUE, LEADER_TIME -> Verdict.NOT_FOUND;
             case GATEWAY_CLEARING -> Reply.of(gatewayFunds.postedIn(id));
             case SCHEDULE -> found(schedules.find(id));
             case SCHEDULES -> Reply.of(out -> out.list(schedules.active(), Schedule::write));

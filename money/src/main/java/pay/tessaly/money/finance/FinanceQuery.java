@@ -34,9 +34,15 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** For the home shard's leader: see {@link FinanceQuery#queue}. It gives the sum of the amounts that are ahead. Since V0_6. */
         QUEUE,
         /** Its holdings in the currency that is the id, and then the place of the seller's latest sale. Since V0_6. */
-        FUNDS_FOR_SELLER;
+        FUNDS_FOR_SELLER,
+        /** Its leader's {@link LeaderTime}. Since V0_6. */
+        LEADER_TIME;
 
         static final List<Subject> ALL = List.of(values());
+
+        public boolean tellsFunds() {
+            return this == GATEWAY_FUNDS || this == FUNDS_FOR_RUN || this == FUNDS_FOR_SELLER;
+        }
 
         public FinanceQuery of(String seller, String id) {
             return new FinanceQuery(this, seller, id, 0, 0);
@@ -51,16 +57,12 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         }
     }
 
-    /** A place in the {@link #queue} is renewed several times in this time, unless its node has died. */
+    /** A place in the {@link #queue} lasts this long from each time that it is asked for. */
     public static final long PLACE_KEPT_MS = 1500;
 
-    /**
-     * Takes or keeps a place among the payouts that are choosing their gateways. An amount of 0 gives it up.
-     *
-     * @param isRenewal its sender goes on by an earlier answer, which another leader may have given. It is sent as a limit of 1
-     */
-    public static FinanceQuery queue(String ticket, String currency, long amount, boolean isRenewal) {
-        return new FinanceQuery(Subject.QUEUE, currency, ticket, amount, isRenewal ? 1 : 0);
+    /** Takes or keeps a place among the payouts that are choosing their gateways. An amount of 0 gives it up. */
+    public static FinanceQuery queue(String ticket, String currency, long amount) {
+        return new FinanceQuery(Subject.QUEUE, currency, ticket, amount, 0);
     }
 
     @Override

@@ -1,12 +1,14 @@
 package pay.tessaly.money.ledger;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.LeaderTime;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.saga.Command;
@@ -64,10 +66,25 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
-    /** @param elsewhere what the other ledger shards have at each gateway, if the shard is to choose one */
-    record PayOut(String seller, String id, String currency, long amount, Origin origin, Holdings elsewhere)
+    /**
+     * @param elsewhere what the other ledger shards have at each gateway, if the shard is to choose one
+     * @param staleAt from then on another payout may count on that money, so no leader admits this one. Since V0_6
+     */
+    record PayOut(
+            String seller,
+            String id,
+            String currency,
+            long amount,
+            Origin origin,
+            Holdings elsewhere,
+            @Nullable LeaderTime staleAt)
             implements LedgerCommand, Transfer {
         private static final int ELSEWHERE = Origin.LAST_TAG + 1;
+        private static final int STALE_AT = ELSEWHERE + 1;
+
+        public PayOut(String seller, String id, String currency, long amount, Origin origin, Holdings elsewhere) {
+            this(seller, id, currency, amount, origin, elsewhere, null);
+        }
 
         public PayOut(String seller, String id, String currency, long amount) {
             this(seller, id, currency, amount, Origin.UNKNOWN, Holdings.NONE);
@@ -82,9 +99,14 @@ public sealed interface LedgerCommand extends Command {
             return new PayOut(seller, id, currency, amount, origin.at(gateway), Holdings.NONE);
         }
 
+        public PayOut beside(Holdings read, @Nullable LeaderTime until) {
+            return new PayOut(seller, id, currency, amount, origin, read, until);
+        }
+
         private void write(int tag, Encoder out) {
             origin.write(TaggedFields.writeIfAny(out.number(tag)))
                     .nested(ELSEWHERE, elsewhere.orNull())
+                    .nested(STALE_AT, staleAt)
                     .end()
                     .text(seller)
                     .text(id)
@@ -103,9 +125,15 @@ public sealed interface LedgerCommand extends Command {
         }
 
         static PayOut read(Decoder in) {
-            TaggedFields fields = TaggedFields.readIfAny(in, ELSEWHERE);
+            TaggedFields fields = TaggedFields.readIfAny(in, STALE_AT);
             return new PayOut(
-                    in.text(), in.text(), in.text(), in.number(), Origin.read(fields), Holdings.in(fields, ELSEWHERE));
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    in.number(),
+                    Origin.read(fields),
+                    Holdings.in(fields, ELSEWHERE),
+                    fields.nested(STALE_AT, LeaderTime::read));
         }
     }
 

@@ -3,7 +3,10 @@ package pay.tessaly.simulation.finance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,12 +119,7 @@ class GatewayFundsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 40, 80, 120, 160, 200, 240, 280, 320, 400})
     void payoutsThatStraddleAChangeOfTheHomeLeaderOverdrawNone(int afterMs) {
-        var shop = new TwoPayers();
-        for (String seller : SELLERS) {
-            shop.sell(1, seller, 1000);
-        }
-        shop.addRow(1, "bank-transfers", -11_000);
-        shop.addRow(2, "bank-transfers", 11_000);
+        TwoPayers shop = withOnePayoutsWorthAtTheFirst();
         shop.world.wires().setDistance((_, _) -> 15);
         int home = shop.world
                 .placement()
@@ -138,6 +136,78 @@ class GatewayFundsTest {
         payAllAtOnce(shop);
 
         assertThat(List.of(shop.payoutsAt(1).size(), shop.payoutsAt(2).size())).containsExactly(1, 11);
+    }
+
+    private static TwoPayers withOnePayoutsWorthAtTheFirst() {
+        var shop = new TwoPayers();
+        SELLERS.forEach(seller -> shop.sell(1, seller, 1000));
+        shop.addRow(1, "bank-transfers", -11_000);
+        shop.addRow(2, "bank-transfers", 11_000);
+        return shop;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void norDoesOneWhoseWriteIsHeldUpWhileItsNodeIsCutOff(int first) {
+        TwoPayers shop = withOnePayoutsWorthAtTheFirst();
+        String seller = borrowers(shop).get(first);
+        String rival = borrowers(shop).get(1 - first);
+        int shard = shardOf(shop, seller);
+        Machine asked = shop.world.machines().stream()
+                .filter(each -> !each.leads(shard) && !each.leads(shardOf(shop, rival)))
+                .findFirst()
+                .orElseThrow();
+        Machine other = shop.world.machines().stream()
+                .filter(each -> each.leads(shard))
+                .findFirst()
+                .orElseThrow();
+        List<Runnable> heldUp = new ArrayList<>();
+        shop.world.wires().censorWith((from, to, packet) -> {
+            if (from.equals(asked) && new String(packet, UTF_8).contains("held-up")) {
+                heldUp.add(() -> to.receive(from, packet));
+            }
+            return from.equals(asked) && !heldUp.isEmpty() ? new byte[0] : packet;
+        });
+        String body = "{\"currency\": \"USD\", \"amount\": 1000}";
+        String path = "/v1/sellers/" + seller + "/payouts/held-up";
+        shop.world.client().call(asked, "PUT", path, body, _ -> {});
+        shop.time.passMs(2000);
+        shop.world.client().await(() -> other, "PUT", "/v1/sellers/" + rival + "/payouts/p", body);
+        shop.world.wires().censorWith((_, _, packet) -> packet);
+        heldUp.forEach(Runnable::run);
+        shop.time.passMs(1000);
+        shop.call("PUT", path + "?wait=9", body);
+
+        assertThat(heldUp).isNotEmpty();
+        assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(0L, 10_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 400, 600, 800, 1000, 1200})
+    void norDoesARunWhoseCommitsAreSlowerThanItsReads(int runAheadMs) {
+        TwoPayers shop = withOnePayoutsWorthAtTheFirst();
+        shop.world.wires().setDistance((_, _) -> 15);
+        shop.world.machines().forEach(each -> each.delayLogWrites(200));
+        shop.time.passMs(5000);
+        shop.call("PUT", "/v1/payout-runs/r", "{'currency':'USD'}");
+        shop.time.passMs(runAheadMs);
+        payAllAtOnce(shop);
+
+        assertThat(List.of(shop.payoutsAt(1).size(), shop.payoutsAt(2).size())).containsExactly(1, 11);
+    }
+
+    private static int shardOf(TwoPayers shop, String seller) {
+        return shop.world
+                .placement()
+                .orElseThrow()
+                .owner(ShardKinds.LEDGER, seller)
+                .id();
+    }
+
+    /** A seller of each shard but the one that has the bank transfers. */
+    private static List<String> borrowers(TwoPayers shop) {
+        Set<Integer> seen = new HashSet<>(Set.of(shardOf(shop, "")));
+        return SELLERS.stream().filter(each -> seen.add(shardOf(shop, each))).toList();
     }
 
     private static void payAllAtOnce(TwoPayers shop) {
