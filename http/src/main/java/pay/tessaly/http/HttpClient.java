@@ -59,6 +59,7 @@ public final class HttpClient implements AutoCloseable {
     private final class Pooled {
         final boolean http2;
         final ClientConnection connection;
+        final long connectedNs = System.nanoTime();
         private boolean wasHeard;
 
         Pooled(Channel channel, boolean http2) {
@@ -72,7 +73,7 @@ public final class HttpClient implements AutoCloseable {
             unreachable = false;
             if (!wasHeard && connection.hasHeardServer()) {
                 wasHeard = true;
-                version.heard(http2);
+                version.heard(http2, connectedNs);
             }
             if (wasHeard && isSurplus(this)) {
                 connection.abort();
@@ -262,7 +263,9 @@ public final class HttpClient implements AutoCloseable {
         }
         pooled.connection.failAll();
         if (pooled.connection.isOpening() && !closed) {
-            if (pooled.connection.timedOut() ? version.silentInHttp2() : version.refused(pooled.http2)) {
+            if (pooled.connection.timedOut()
+                    ? version.silentInHttp2(pooled.connectedNs)
+                    : version.refused(pooled.http2)) {
                 grow(System.nanoTime());
                 return;
             }

@@ -31,7 +31,7 @@ final class VersionChoice {
     private int proofsLeft;
     private boolean hasHttp2;
     private int silences;
-    private long connectedNs;
+    private long silenceCountedNs = System.nanoTime();
     private long http1UntilNs = System.nanoTime();
 
     VersionChoice(Protocol wanted) {
@@ -60,7 +60,6 @@ final class VersionChoice {
             proofsLeft = chosen ? proofsLeft : 0;
             return chosen;
         }
-        connectedNs = System.nanoTime();
         boolean http2 = expectsHttp2();
         if (isInDoubt()) {
             prefer(true);
@@ -77,16 +76,20 @@ final class VersionChoice {
 
     /**
      * The same for a connection that got no answer at all. That is most likely a busy server, which would now get a
-     * connection for every call and fall further behind.
+     * connection for every call and fall further behind. Connections that waited side by side met one silence.
      */
-    boolean silentInHttp2() {
+    boolean silentInHttp2(long connectedNs) {
+        if (connectedNs < silenceCountedNs) {
+            return false;
+        }
+        silenceCountedNs = System.nanoTime();
         silences = Math.min(SILENCES_TO_GIVE_UP, silences + 1);
         proofsLeft = silences == SILENCES_TO_GIVE_UP ? Math.min(1, proofsLeft) : proofsLeft;
         return silences >= SILENCES_TO_TRY && refused(true);
     }
 
     /** The server has spoken on a new connection. */
-    void heard(boolean inHttp2) {
+    void heard(boolean inHttp2, long connectedNs) {
         if (inHttp2) {
             hasHttp2 = true;
             silences = 0;
