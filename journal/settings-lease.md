@@ -20,6 +20,7 @@ Before that wait, the node that was asked [checks that no group of silent nodes 
 - `/readyz` goes by when renewals arrive, not by when they were asked for. Slowness that all nodes share then makes none unready.
 - `TPAY_ADMIN_KEY` needs no lease, so an operator can always look at a node that is cut off.
 
-**What is left.** If the directory has its majority on the smaller side of a partition, the larger side takes it for down,
-and [honours a checkout key](bugs/revoked-key-works-on-the-larger-side.md) that is revoked there. The revocation then gets 504. The alternative is to stop all payments whenever the directory is down.
+**A stricter lease came later.** With the directory's majority on the smaller side of a partition, the larger side
+[honoured a key](bugs/revoked-key-works-on-the-larger-side.md) that was revoked there. So a key now needs the word of the directory's
+nodes, and the lease from peers serves only for reading the cluster's state.
 While a cluster still has nodes of 0.2, which answer no ping and name no version, the lease only proves recent contact.

@@ -9,12 +9,23 @@
 **Fix.** The Java client sends one random `Tpay-Request-Id` with all attempts of a call. `DirectoryWrites` hashes it with the request into the change's id. A repeat is answered from what is stored.
 For callers that send none, [a node that has just woken refuses writes](refused-refund-goes-out-later.md).
 
-**What is left.** A copy that the network holds up can't be told from a new call if it has no id, or if its caller gave up and no other copy arrived. The caller then had an unknown outcome. A node of 0.3.0 ignores the header.
+**The only copy.** If the caller gave up and no other copy arrived, the id was new to the directory. So a call now also names
+the version of the settings at which it began, which it gets from a first answer of 412. The directory keeps the version of
+the last order on each subject (`Fences`), also of one that changed nothing, and turns an older one down. A caller that still
+waits sends it again with the newer version, and one that gave up doesn't. For a call without that header, the node dates
+the order itself, which covers the way from the node to the directory.
 
-With no id, a late copy of a resume has the bytes of a new resume, and comes at the same moment, so waiting shows nothing.
-Refusing it means refusing every plain HTTP call of an admin. A sole copy with an id could be stopped if each call named
-the settings that its caller had seen, which wasn't built. So this is **open**, and `LateCopiesTest.aLateCopyWithoutARequestIdUndoesNothing` is expected to fail.
+| Option | Why not |
+| --- | --- |
+| An expiry in the request | It needs the caller's clock, and a caller that is killed doesn't wait for it |
+| One counter for all subjects | Of any number of simultaneous changes, only one would pass in each round |
+| Refuse calls without these headers | It would fix the rest, and break every program that uses plain HTTP as the manual of 0.5 has it |
 
-**Cost.** One optional header.
+**Open** for a call without the headers. A late copy of a resume has the bytes of a new resume, and comes at the same moment,
+so waiting shows nothing. `LateCopiesTest.aLateCopyWithoutARequestIdUndoesNothing` is expected to fail.
 
-**Test.** `LateCopiesTest.aCopyThatTheNetworkHeldUpUndoesNoLaterCall`, for ten pairs of calls, and `TessalyTest.allCopiesOfACallHaveOneIdAndTheNextCallAnother`.
+**Cost.** Two optional headers, and one more round trip for each administrative change. The version counts once all nodes run 0.6.
+
+**Test.** `LateCopiesTest.aCopyThatTheNetworkHeldUpUndoesNoLaterCall` and `norDoesTheOnlyCopyOfACallThatWasGivenUp`, each for ten
+pairs of calls, and `evenIfTheLaterCallChangedNothing`. `TessalyTest.allCopiesOfACallHaveOneIdAndTheNextCallAnother` and
+`aChangeIsSentAgainWithTheVersionThatItIsOffered`.

@@ -12,4 +12,4 @@
 
 **Test.** The suite `divided-decisions`, with the planted bugs `laggards-ignored` and `old-samples-ignored`, and `RetiredCallbackSecretTest`.
 
-The key still works on the larger side until the partition ends. That side sees exactly what it would if the directory had died, and then it must go on.
+[A later fix](revoked-key-works-on-the-larger-side.md) stops the key on the larger side too.

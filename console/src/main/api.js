@@ -64,9 +64,10 @@ export function search(parameters) {
  * @param {string} path
  * @param {object} [body]
  * @param {() => Promise<boolean>} [isNew] is asked before the request says that it repeats nothing that a restore lost
+ * @param {string} [seenVersion] dates a change of the settings, so that it undoes nothing if it arrives late
  * @returns {Promise<Response>}
  */
-export async function request(method, path, body, isNew = async () => true) {
+export async function request(method, path, body, isNew = async () => true, seenVersion = "0") {
   const sentEra = era;
   const response = await fetch(path, {
     method,
@@ -74,6 +75,7 @@ export async function request(method, path, body, isNew = async () => true) {
       authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}`,
       "content-type": "application/json",
       "tpay-era": era,
+      "tpay-settings-version": seenVersion,
       ...(requestId && { "tpay-request-id": requestId }),
     },
     body: body && JSON.stringify(body),
@@ -89,6 +91,10 @@ export async function request(method, path, body, isNew = async () => true) {
     if (problem.code === "old_era" && current !== sentEra && (await isSameHistory()) && (await isNew())) {
       era = current;
       return request(method, path, body, isNew);
+    }
+    const offered = response.headers.get("tpay-settings-version") ?? seenVersion;
+    if (problem.code === "old_settings" && offered !== seenVersion) {
+      return request(method, path, body, isNew, offered);
     }
     throw new Problem(response.status, problem.detail ?? `the answer had the status ${response.status}`, problem.code);
   }

@@ -68,8 +68,7 @@ public final class Api {
             if (!scope.allows(route)) {
                 throw new Problem(403, "forbidden", "a key with the scope " + scope.label() + " can't make this call");
             }
-            if (scope != Scope.CHECKOUT
-                    && !route.has(Route.Trait.NEEDS_NO_DIRECTORY)
+            if (!route.has(Route.Trait.NEEDS_NO_DIRECTORY)
                     && !ApiKey.ROOT.equals(exchange.key())
                     && !exchange.hearsFromDirectory()) {
                 throw Problem.unavailable(
@@ -88,6 +87,9 @@ public final class Api {
             String why = "the cluster was restored, and waits for `tpay promote`";
             throw access == Route.Access.ADMIN ? new Problem(409, "not_promoted", why) : Problem.unavailable(why);
         }
+        if (access == Route.Access.GATEWAY && !exchange.hearsFromDirectory()) {
+            throw Problem.unavailable("this node can't reach the directory, so its webhook secret may be old");
+        }
         // A callback tells of a fact, which is never out of date.
         if (!exchange.isRead() && access != Route.Access.GATEWAY && wakefulness.hasJustWoken()) {
             throw Problem.unavailable("this node has just woken from a stall, and can't tell how old this request is");
@@ -95,6 +97,7 @@ public final class Api {
         if (!exchange.isRead() && access == Route.Access.ADMIN) {
             // Some of these name their actor only once they have acted.
             var _ = Requesters.of(exchange);
+            SeenVersion.offer(exchange);
         }
         route.handler().accept(exchange);
     }

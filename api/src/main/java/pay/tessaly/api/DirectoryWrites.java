@@ -1,12 +1,18 @@
 package pay.tessaly.api;
 
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
@@ -27,6 +33,9 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
     private static final long POLL_MS = 5;
     private static final int MAX_POLLS = 200;
     private static final int MAX_REVISIONS = 20;
+
+    /** The seen version of an order that changes nothing, and so can undo nothing. */
+    private static final long NEVER_LATE = Long.MAX_VALUE;
 
     public DirectoryWrites(Exchange exchange) {
         this(exchange, "");
@@ -71,19 +80,29 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
                 .allMatch(each -> each.getValue().isEmpty()
                         ? each.getKey().startsWith(prefix) && !read.settings().containsKey(each.getKey())
                         : each.getValue().equals(read.settings().get(each.getKey())));
+        List<String> subjects =
+                Stream.concat(Stream.of(prefix), all.keySet().stream()).toList();
         Dated act = isInEffect ? null : act(id);
         if (act != null) {
             all.put(act.id(), SettingActs.valueOf(act));
         }
         // The home shard would file it anyway. Doing so here too lets the caller read it in the audit log at once.
         Runnable onceSaved = act == null ? then : () -> new AdminActs(exchange).file(act, then);
-        write(new DirectoryCommand.Revise(id, prefix, read.settingsUnder(prefix), all), answer -> {
-            long version = answer.number();
-            await(
-                    version,
-                    MAX_POLLS,
-                    answer.flag() ? onceSaved : () -> revise(id, prefix, changes, triesLeft - 1, then));
-        });
+        LongConsumer again =
+                version -> await(version, MAX_POLLS, () -> revise(id, prefix, changes, triesLeft - 1, then));
+        var order = new DirectoryCommand.Revise(id, prefix, read.settingsUnder(prefix), all);
+        write(
+                new DirectoryCommand.Fenced(isInEffect ? NEVER_LATE : seenVersion(), subjects, order),
+                DirectoryWrites::wasOutdated,
+                again,
+                answer -> {
+                    long version = answer.number();
+                    if (answer.flag()) {
+                        await(version, MAX_POLLS, onceSaved);
+                    } else {
+                        again.accept(version);
+                    }
+                });
     }
 
     private @Nullable Dated act(long change) {
@@ -103,12 +122,13 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
         long id = exchange.identity(node);
         Dated act = act(id);
         Map<String, String> named = act == null ? Map.of() : Map.of(act.id(), SettingActs.valueOf(act));
-        exchange.commit(
-                Shard.DIRECTORY_ID,
-                new DirectoryCommand.SetState(id, node, state, named),
-                ok -> !ok.body().text().isEmpty(),
+        var order = new DirectoryCommand.SetState(id, node, state, named);
+        write(
+                new DirectoryCommand.Fenced(seenVersion(), List.of(node), order),
+                answer -> !answer.text().isEmpty(),
+                version -> await(version, MAX_POLLS, () -> setState(node, state, then)),
                 answer -> {
-                    String obstacle = Exchange.body(answer).text();
+                    String obstacle = answer.text();
                     if (!obstacle.isEmpty()) {
                         throw new Problem(409, "cannot_change_node", obstacle);
                     }
@@ -116,16 +136,42 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
                 });
     }
 
-    private void write(DirectoryCommand.Revise command, Consumer<Decoder> then) {
-        exchange.commit(
-                Shard.DIRECTORY_ID,
-                command,
-                DirectoryWrites::wasOutdated,
-                answer -> then.accept(Exchange.body(answer)));
+    /** A request that has begun to take effect was in time, and goes on to its end. */
+    private OptionalLong callersVersion() {
+        return exchange.hasEffects() ? OptionalLong.empty() : SeenVersion.of(exchange);
     }
 
-    private static boolean wasOutdated(Answer.Ok revised) {
-        Decoder answer = revised.body();
+    private long seenVersion() {
+        return callersVersion().orElse(exchange.placement().version());
+    }
+
+    /** @param ifBehind gets the version that this node must have before it tries again */
+    private void write(
+            DirectoryCommand.Fenced command,
+            Predicate<Decoder> changedNothing,
+            LongConsumer ifBehind,
+            Consumer<Decoder> then) {
+        boolean isFenced = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6);
+        exchange.commit(
+                Shard.DIRECTORY_ID,
+                isFenced ? command : command.order(),
+                ok -> {
+                    Decoder body = ok.body();
+                    return (isFenced && body.flag()) || changedNothing.test(body);
+                },
+                answer -> {
+                    Decoder body = Exchange.body(answer);
+                    if (!isFenced || !body.flag()) {
+                        then.accept(body);
+                    } else if (callersVersion().isPresent()) {
+                        throw Problem.oldSettings(body.number());
+                    } else {
+                        ifBehind.accept(body.number());
+                    }
+                });
+    }
+
+    private static boolean wasOutdated(Decoder answer) {
         answer.number();
         return !answer.flag();
     }

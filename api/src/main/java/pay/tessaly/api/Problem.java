@@ -56,6 +56,16 @@ public final class Problem extends RuntimeException {
         return problem;
     }
 
+    static Problem oldSettings(long version) {
+        Problem problem = new Problem(
+                412,
+                "old_settings",
+                "this may be older than another change; if it is still wanted, send it with the header Tpay-Settings-Version: "
+                        + version);
+        problem.headers = Headers.of("content-type", TYPE, SeenVersion.HEADER, Long.toString(version));
+        return problem;
+    }
+
     public static Problem notFound(String detail) {
         return new Problem(404, "not_found", detail);
     }
@@ -164,7 +174,7 @@ public final class Problem extends RuntimeException {
                 new Problem(
                         409,
                         "gateway_retired",
-                        "the gateway that would pay this is retired; an admin must set it to draining first");
+                        "the gateway that this needs is retired; an admin must set it to draining first, or to active for a new order");
             case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
             case SPREAD_OVER_GATEWAYS ->
                 unavailable(
@@ -182,6 +192,10 @@ public final class Problem extends RuntimeException {
         return code.equals("not_found")
                 ? new Problem(404, "maybe_lost", getMessage() + " now, but a restore may have lost one")
                 : this;
+    }
+
+    boolean isOfRetiredGateway() {
+        return code.equals("gateway_retired");
     }
 
     int status() {

@@ -16,7 +16,6 @@ import java.nio.channels.UnresolvedAddressException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
@@ -189,8 +188,7 @@ public final class Connection implements AutoCloseable {
             throws TessalyException, InterruptedException {
         long endNanos = System.nanoTime() + deadline.toNanos();
         boolean isWrite = !method.equals("GET");
-        // By this the cluster knows a late copy of a change of its settings.
-        String id = UUID.randomUUID().toString();
+        CallMarks marks = new CallMarks();
         Eras.Call era = eras.begin(method, target, chosenEra);
         boolean mayBeSaved = false;
         int unreachableInARow = 0;
@@ -202,7 +200,7 @@ public final class Connection implements AutoCloseable {
             String why;
             try {
                 Reply reply = attempt(
-                        id,
+                        marks,
                         era.era(),
                         method,
                         node + target,
@@ -214,7 +212,7 @@ public final class Connection implements AutoCloseable {
                     }
                     return reply;
                 }
-                if (era.follow(reply)) {
+                if (era.follow(reply) || marks.follow(reply)) {
                     continue;
                 }
                 why = reply.detail();
@@ -276,10 +274,9 @@ public final class Connection implements AutoCloseable {
     }
 
     /** The request's own timeout ends with the headers, so a body that stalls needs this one. */
-    private Reply attempt(String id, String era, String method, String url, String json, Duration timeout)
+    private Reply attempt(CallMarks marks, String era, String method, String url, String json, Duration timeout)
             throws IOException, InterruptedException {
-        HttpRequest.Builder request = authorized(url)
-                .header("Tpay-Request-Id", id)
+        HttpRequest.Builder request = marks.addTo(authorized(url))
                 .header("Content-Type", "application/json")
                 .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));
         if (!era.isEmpty()) {

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,20 @@ class TessalyTest {
         start(QUICK.withDeadline(forever), checkout(202, "pending"), checkout(200, "completed"));
 
         assertThat(create(Wait.untilFinal(forever)).status()).isEqualTo(Checkout.Status.COMPLETED);
+    }
+
+    @Test
+    void aChangeIsSentAgainWithTheVersionThatItIsOffered() throws Exception {
+        List<String> sent = new CopyOnWriteArrayList<>();
+        start(QUICK, exchange -> {
+            sent.add(exchange.getRequestHeaders().getFirst("Tpay-Settings-Version"));
+            exchange.getResponseHeaders().add("Tpay-Settings-Version", sent.size() == 1 ? "7" : "9");
+            (sent.getLast().equals("9") ? checkout(200, "completed") : problem(412, "old_settings")).play(exchange);
+        });
+        create(Wait.NONE);
+        create(Wait.NONE);
+
+        assertThat(sent).containsExactly("0", "7", "9", "0", "9");
     }
 
     @Test

@@ -25,6 +25,7 @@ public final class Directory implements StateMachine {
     private static final int REMEMBERED_CHANGES = 4096;
 
     private final LinkedHashSet<Long> recentChanges = new LinkedHashSet<>();
+    private final Fences fences = new Fences();
     private final Reactor reactor;
     private final Consumer<Placement> onChange;
     private final List<SplitPlanner.Kind> splittable;
@@ -38,7 +39,12 @@ public final class Directory implements StateMachine {
 
     @Override
     public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
-        switch (DirectoryCommand.read(command)) {
+        apply(DirectoryCommand.read(command), result);
+    }
+
+    private void apply(DirectoryCommand command, @Nullable Encoder result) {
+        switch (command) {
+            case DirectoryCommand.Fenced fenced -> applyUnlessLate(fenced, result);
             case DirectoryCommand.Replace(Placement next) -> {
                 if (committed == null || next.version() > committed.version()) {
                     adopt(next);
@@ -82,6 +88,26 @@ public final class Directory implements StateMachine {
                     result.text(obstacle);
                 }
             }
+        }
+    }
+
+    private void applyUnlessLate(DirectoryCommand.Fenced fenced, @Nullable Encoder result) {
+        long before = requireNonNull(committed).version();
+        boolean isNew = !recentChanges.contains(fenced.order().id());
+        if (isNew && fences.stop(fenced)) {
+            if (result != null) {
+                result.flag(true).number(before);
+            }
+            return;
+        }
+        apply(fenced.order(), result == null ? null : result.flag(false));
+        if (isNew && recentChanges.contains(fenced.order().id())) {
+            Placement now = requireNonNull(committed);
+            // An order that changed nothing must stop older ones too, so it needs a version of its own.
+            if (now.version() == before) {
+                adopt(now.configured(Map.of()));
+            }
+            fences.raise(fenced.subjects(), placement().version());
         }
     }
 
@@ -157,6 +183,7 @@ public final class Directory implements StateMachine {
         if (committed != null) {
             committed.write(out);
             out.list(recentChanges, (id, to) -> to.number(id));
+            fences.write(out);
         }
     }
 
@@ -170,6 +197,7 @@ public final class Directory implements StateMachine {
     public void load(Decoder image) {
         adopt(Placement.read(image));
         recentChanges.addAll(image.list(Decoder::number));
+        fences.load(image);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
@@ -28,15 +29,24 @@ public sealed interface DirectoryCommand extends Encodable {
      *
      * @param read all the settings whose names start with the prefix
      */
-    record Revise(long id, String prefix, Map<String, String> read, Map<String, String> changes)
-            implements DirectoryCommand {}
+    record Revise(long id, String prefix, Map<String, String> read, Map<String, String> changes) implements Order {}
 
     /** From the directory's own leader. It is ignored unless it was made from the current version. */
     record Amend(Change change) implements DirectoryCommand {}
 
     /** Drains or removes a node, or takes that back. The answer is a text: why it can't be done, or empty. */
-    record SetState(long id, String node, Member.State state, Map<String, String> settings)
-            implements DirectoryCommand {}
+    record SetState(long id, String node, Member.State state, Map<String, String> settings) implements Order {}
+
+    /** What an operator may ask for. */
+    sealed interface Order extends DirectoryCommand {
+        long id();
+    }
+
+    /**
+     * An order that is turned down if another on one of its subjects was taken after the version that its caller had seen. The
+     * answer is true and the current version if so, and otherwise false and the order's own. Since V0_6.
+     */
+    record Fenced(long seenVersion, List<String> subjects, Order order) implements DirectoryCommand {}
 
     @Override
     default void write(Encoder out) {
@@ -55,6 +65,8 @@ public sealed interface DirectoryCommand extends Encodable {
                 write(read, out.number(4).number(id).text(prefix));
                 write(changes, out);
             }
+            case Fenced(long seenVersion, List<String> subjects, Order order) ->
+                order.write(out.number(6).number(seenVersion).list(subjects, (subject, to) -> to.text(subject)));
         }
     }
 
@@ -78,6 +90,13 @@ public sealed interface DirectoryCommand extends Encodable {
             case 0 -> new Replace(Placement.read(in));
             case 1 -> new Configure(in.number(), in.text(), in.text());
             case 2 -> new Amend(Change.read(in));
+            case 6 -> new Fenced(in.number(), in.list(Decoder::text), readOrder(in.count(), in));
+            default -> readOrder(tag, in);
+        };
+    }
+
+    private static Order readOrder(int tag, Decoder in) {
+        return switch (tag) {
             case 3, 5 ->
                 new SetState(
                         in.number(), in.text(), in.choice(Member.State.ALL), tag == 3 ? Map.of() : readSettings(in));

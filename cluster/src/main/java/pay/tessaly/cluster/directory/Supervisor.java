@@ -67,7 +67,8 @@ final class Supervisor implements LeaderRole {
         if (directory.forgotten() != null) {
             return Answer.unavailable("the directory is taking back what it lost");
         }
-        return asked instanceof DirectoryCommand.SetState change && change.state() != Member.State.ACTIVE
+        DirectoryCommand order = asked instanceof DirectoryCommand.Fenced fenced ? fenced.order() : asked;
+        return order instanceof DirectoryCommand.SetState change && change.state() != Member.State.ACTIVE
                 ? refusalToEmpty(change.node())
                 : null;
     }

@@ -22,7 +22,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * A key of each kind is revoked while some nodes are away, and its holder keeps trying every node. Once the revocation is answered, the
- * key works nowhere, and every node that is connected hears of it. Another key works throughout, even with no directory.
+ * key works nowhere, and every node that is connected hears of it. Other keys are never denied, and watch the cluster even with no directory.
  */
 public final class Decisions implements Scenario {
     private enum Absence {
@@ -200,9 +200,7 @@ public final class Decisions implements Scenario {
                         world,
                         machine,
                         reply -> Violation.unless(
-                                reply.isSuccess()
-                                        || (reply.status() == 503
-                                                && !key.scope().equals("checkout")),
+                                reply.isSuccess() || (reply.status() == 503 && key.needsDirectory()),
                                 "with no directory, a good key failed: %s",
                                 reply)));
             }

@@ -16,7 +16,7 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * A partition leaves the directory on a side of any size, which may then grow. A key is revoked there. Either it then
- * works nowhere, or the answer is 504 and names every node at which it still does. After the heal the revocation succeeds.
+ * works nowhere, or the answer is 504 and names every node at which it still watches the cluster. After the heal the revocation succeeds.
  */
 public final class DividedDecisions implements Scenario {
 
@@ -67,7 +67,7 @@ public final class DividedDecisions implements Scenario {
         List<String> named = List.of(revoked.body().path("detail").asString("").split(",? "));
         for (Machine machine : world.machines()) {
             Violation.unless(
-                    !accepts(machine, key) || named.contains(machine.name()),
+                    !accepts(machine, key) || (!key.needsDirectory() && named.contains(machine.name())),
                     "the key works at %s after %s",
                     machine,
                     revoked);

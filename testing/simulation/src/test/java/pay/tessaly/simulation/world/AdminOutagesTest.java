@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
@@ -150,8 +149,13 @@ class AdminOutagesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "revoked-key-works-on-the-larger-side", withExceptions = AssertionError.class)
     void soDoesOneForCheckouts() {
         assertThat(statusOnTheLargerSide("checkout", "GET /v1/node/checkouts")).isEqualTo(503);
+    }
+
+    @Test
+    void norIsACallbackJudgedThereByASecretThatMayBeRetired() {
+        assertThat(statusOnTheLargerSide("checkout", "POST /v1/gateway/events {}"))
+                .isEqualTo(503);
     }
 }

@@ -1,6 +1,7 @@
 package pay.tessaly.simulation.world;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -19,6 +20,19 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Copies of one change to the cluster that arrive late, and different changes that arrive together. */
 class LateCopiesTest {
+    private static final String OPPOSITES = """
+            POST /v1/intake/payouts/resume              | POST /v1/intake/payouts/pause
+            POST /v1/intake/checkouts/pause             | POST /v1/intake/checkouts/resume
+            PUT /v1/webhooks/w {'url':'http://shop/a'}  | DELETE /v1/webhooks/w
+            PUT /v1/webhooks/w {'url':'http://shop/a'}  | PUT /v1/webhooks/w {'url':'http://shop/b'}
+            DELETE /v1/webhooks/w                       | PUT /v1/webhooks/w {'url':'http://shop/b'}
+            PUT /v1/cluster/nodes/n3/drain              | DELETE /v1/cluster/nodes/n3/drain
+            DELETE /v1/cluster/nodes/n3/drain           | PUT /v1/cluster/nodes/n3/drain
+            DELETE /v1/cluster/leader-zone              | PUT /v1/cluster/leader-zone {'zone':'zone0'}
+            DELETE /v1/cluster/checkout-shards          | PUT /v1/cluster/checkout-shards {'count':1}
+            PUT /v1/gateway/webhook-secret {'secret':'whsec_AAAAAAAA'} | PUT /v1/gateway/webhook-secret {'secret':'whsec_BBBBBBBB'}
+            """;
+    private static final String KEY = "Bearer " + Client.ADMIN_KEY;
     private static final String HOOK = "PUT /v1/webhooks/w {'url':'http://shop/a'}";
 
     private final Timeline time = new Timeline(1, null);
@@ -31,18 +45,7 @@ class LateCopiesTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            POST /v1/intake/payouts/resume              | POST /v1/intake/payouts/pause
-            POST /v1/intake/checkouts/pause             | POST /v1/intake/checkouts/resume
-            PUT /v1/webhooks/w {'url':'http://shop/a'}  | DELETE /v1/webhooks/w
-            PUT /v1/webhooks/w {'url':'http://shop/a'}  | PUT /v1/webhooks/w {'url':'http://shop/b'}
-            DELETE /v1/webhooks/w                       | PUT /v1/webhooks/w {'url':'http://shop/b'}
-            PUT /v1/cluster/nodes/n3/drain              | DELETE /v1/cluster/nodes/n3/drain
-            DELETE /v1/cluster/nodes/n3/drain           | PUT /v1/cluster/nodes/n3/drain
-            DELETE /v1/cluster/leader-zone              | PUT /v1/cluster/leader-zone {'zone':'zone0'}
-            DELETE /v1/cluster/checkout-shards          | PUT /v1/cluster/checkout-shards {'count':1}
-            PUT /v1/gateway/webhook-secret {'secret':'whsec_AAAAAAAA'} | PUT /v1/gateway/webhook-secret {'secret':'whsec_BBBBBBBB'}
-            """)
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = OPPOSITES)
     void aCopyThatTheNetworkHeldUpUndoesNoLaterCall(String first, String later) {
         assertThat(answer(send("n0", first, "one")).status()).isEqualTo(200);
         assertThat(answer(send("n0", later, "two")).status()).isEqualTo(200);
@@ -71,6 +74,41 @@ class LateCopiesTest {
         assertThat(answer(answers).status()).isEqualTo(503);
         time.passMs(3000);
         assertThat(answer(send("n1", call, "")).status()).isLessThan(500);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = OPPOSITES)
+    void norDoesTheOnlyCopyOfACallThatWasGivenUp(String first, String later) {
+        String seen = versionOffered(answer(send("n0", first, "one", "0")));
+        assertThat(answer(send("n0", later, "")).status()).isEqualTo(200);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        time.passMs(20_000);
+        Placement before = placement();
+
+        String newer = versionOffered(answer(send("n1", first, "one", seen)));
+        time.passMs(2000);
+        assertThat(placement().settings()).isEqualTo(before.settings());
+        assertThat(placement().member("n3")).isEqualTo(before.member("n3"));
+        assertThat(answer(send("n1", first, "one", newer)).status()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "POST /v1/intake/payouts/resume, POST /v1/intake/payouts/pause",
+        "DELETE /v1/cluster/nodes/n3/drain, PUT /v1/cluster/nodes/n3/drain"
+    })
+    void evenIfTheLaterCallChangedNothing(String first, String later) {
+        answer(send("n0", later, ""));
+        time.passMs(30_000);
+        String seen = versionOffered(answer(send("n0", first, "one", "0")));
+        assertThat(answer(send("n0", later, "")).status()).isEqualTo(200);
+        assertThat(answer(send("n1", first, "one", seen)).status()).isEqualTo(412);
+    }
+
+    private static String versionOffered(Response refusal) {
+        assertThat(refusal.status()).isEqualTo(412);
+        return requireNonNull(refusal.headers().get("tpay-settings-version"));
     }
 
     @Test
@@ -163,11 +201,23 @@ class LateCopiesTest {
 
     /** @param call a method, a target and perhaps a body */
     private List<Response> send(String node, String call, String id) {
+        return send(
+                node,
+                call,
+                id.isEmpty()
+                        ? Headers.of("authorization", KEY)
+                        : Headers.of("authorization", KEY, "tpay-request-id", id));
+    }
+
+    private List<Response> send(String node, String call, String id, String seenVersion) {
+        return send(
+                node,
+                call,
+                Headers.of("authorization", KEY, "tpay-request-id", id, "tpay-settings-version", seenVersion));
+    }
+
+    private List<Response> send(String node, String call, Headers headers) {
         String[] words = call.replace('\'', '"').split(" ", 3);
-        String key = "Bearer " + Client.ADMIN_KEY;
-        Headers headers = id.isEmpty()
-                ? Headers.of("authorization", key)
-                : Headers.of("authorization", key, "tpay-request-id", id);
         List<Response> answers = new ArrayList<>();
         byte[] body = (words.length > 2 ? words[2] : "").getBytes(UTF_8);
         world.machine(node).handle(new Request(words[0], words[1], headers, body), answers::add);

@@ -1,0 +1,34 @@
+package pay.tessaly.api;
+
+import java.util.OptionalLong;
+import pay.tessaly.base.FeatureLevel;
+
+/**
+ * The version of the settings by which a caller dates an administrative change. The directory turns the change down if another
+ * call has had a word on its subject since. A caller that still waits then sends it again, and one that gave up doesn't.
+ */
+final class SeenVersion {
+    static final String HEADER = "tpay-settings-version";
+
+    private static final long NONE_YET = 0;
+
+    private SeenVersion() {}
+
+    static OptionalLong of(Exchange exchange) {
+        String given = exchange.request().headers().get(HEADER);
+        if (given == null || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)) {
+            return OptionalLong.empty();
+        }
+        if (!given.matches("[0-9]{1,18}")) {
+            throw Problem.invalid("Tpay-Settings-Version", "must be 0, or one that the cluster gave");
+        }
+        return OptionalLong.of(Long.parseLong(given));
+    }
+
+    /** Gives a version to a caller that has none, before any work is done for it. */
+    static void offer(Exchange exchange) {
+        if (of(exchange).equals(OptionalLong.of(NONE_YET))) {
+            throw Problem.oldSettings(exchange.placement().version());
+        }
+    }
+}
