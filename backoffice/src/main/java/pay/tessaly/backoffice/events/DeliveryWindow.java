@@ -2,6 +2,7 @@ package pay.tessaly.backoffice.events;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -32,6 +33,9 @@ final class DeliveryWindow {
     /** A 504 that takes this long is a proxy's word that it has stopped waiting, and counts as no answer. */
     private static final long LEAST_PROXY_TIMEOUT_MS = 1000;
 
+    /** By then, a queue from before the last timeout has had time to drain. */
+    private static final int ANSWERS_TO_KNOW_PACE = 8;
+
     private final Loop loop;
     private final IntSupplier shards;
 
@@ -44,6 +48,13 @@ final class DeliveryWindow {
 
     /** The node's own, or a proxy's. An answer that takes half of it shows a queue that will soon outlast it. */
     private long timeoutMs = Delivery.TIMEOUT_MS;
+
+    private LongSummaryStatistics answersSinceTimeout = new LongSummaryStatistics();
+    private long quickestMs = Delivery.TIMEOUT_MS;
+    private long lastAnswerMs;
+
+    /** The answers grew slow before the last timeout. An outage begins at once. */
+    private boolean hasQueue;
 
     private long sent;
     private long lastSentMs;
@@ -113,13 +124,20 @@ final class DeliveryWindow {
         int status = proxyGaveUp ? 0 : response.status();
         boolean overtaken = status == 0 && newestAnswered > number;
         lastHung = status == 0 && (lastHung || !overtaken);
+        if (status == 0) {
+            hasQueue = lastAnswerMs >= tookMs / 2 && lastAnswerMs > quickestMs * 2;
+            answersSinceTimeout = new LongSummaryStatistics();
+        }
         newestAnswered = Math.max(newestAnswered, number);
         if (status / 100 == 2 || isAboutTheEvent(status)) {
             // An answer that the proxy's timeout would have cut off shows that it was one for connecting.
             timeoutMs = tookMs > timeoutMs * 5 / 4 ? Delivery.TIMEOUT_MS : timeoutMs;
             failuresInARow = 0;
             pauses = 0;
-            retriesAhead = Math.clamp(retriesAhead + (tookMs < timeoutMs / 2 ? 1 / retriesAhead : -0.5), 1, MAX_AHEAD);
+            answersSinceTimeout.accept(tookMs);
+            lastAnswerMs = tookMs;
+            quickestMs = Math.min(quickestMs, tookMs);
+            retriesAhead = Math.clamp(retriesAhead + (tookMs < slowFromMs() ? 1 / retriesAhead : -0.5), 1, MAX_AHEAD);
             retriesPausedUntilMs = Long.MIN_VALUE;
         } else if (!overtaken && ++failuresInARow >= FAILURES_WHEN_DOWN) {
             timeoutMs = proxyGaveUp ? tookMs : status == 0 ? Delivery.TIMEOUT_MS : timeoutMs;
@@ -129,6 +147,13 @@ final class DeliveryWindow {
             long askedMs = Math.min(RetryAfter.ms(response.headers(), loop.wallMs()), Pauses.MAX_MS);
             pausedUntilMs = Math.max(pausedUntilMs, loop.nowMs() + askedMs);
         }
+    }
+
+    /** A receiver that is never quick may just take that long. Then only an answer that takes clearly longer shows a queue. */
+    private long slowFromMs() {
+        return hasQueue || answersSinceTimeout.getCount() < ANSWERS_TO_KNOW_PACE
+                ? timeoutMs / 2
+                : Math.max(timeoutMs / 2, answersSinceTimeout.getMin() * 5 / 4);
     }
 
     private void slowDown(int status, boolean wasNotSent, boolean wasRetry) {

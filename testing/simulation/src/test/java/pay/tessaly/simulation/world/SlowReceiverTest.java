@@ -7,7 +7,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -32,10 +31,10 @@ class SlowReceiverTest {
         expectToCatchUpAfterAnOutage(2800);
     }
 
-    @Test
-    @ExpectedToFail(value = "proxy-timeout-slows-retries-for-good", withExceptions = AssertionError.class)
-    void soDoesOneThatTakesNearlyAsLong() {
-        expectToCatchUpAfterAnOutage(1400);
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 1400, 1900, 2300})
+    void soDoesOneThatTakesNearlyAsLong(long takesMs) {
+        expectToCatchUpAfterAnOutage(takesMs);
     }
 
     /** Afterwards it takes any number of events at once. */
