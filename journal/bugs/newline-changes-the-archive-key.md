@@ -6,6 +6,9 @@
 
 **Cause.** Every byte of the secret counts. Trimming it now would lock such clusters out of their archives.
 
-**Fix.** The error says when a newline is the only difference.
+**Fix.** Nodes encrypt under the secret as it is given, and open the archive and stored secrets under it with or without a
+newline. The first fix only said so in the error, and stored secrets stayed shut. `TPAY_WEBHOOK_SECRET` may end in one too.
 
-**Test.** `EncryptedStoreTest.andSaysIfOnlyANewlineDiffers`.
+**Cost.** None. Running nodes must still agree on every byte, since a node of 0.5 checks its peers so.
+
+**Test.** `EncryptedStoreTest.butANewlineAtTheEndMakesNoOtherKey` and `SealTest`.

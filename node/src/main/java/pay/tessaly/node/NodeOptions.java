@@ -167,7 +167,10 @@ final class NodeOptions {
                 adminKey(),
                 new GatewayFlags(
                         gatewayUrls, bearerKey("TPAY_GATEWAY_KEY"), declared.keyTtlMs(), declared.profile(), insecure),
-                read("TPAY_WEBHOOK_SECRET is wrong:", secret("TPAY_WEBHOOK_SECRET"), WebhookSecret::new),
+                read(
+                        "TPAY_WEBHOOK_SECRET is wrong:",
+                        secret("TPAY_WEBHOOK_SECRET").strip(),
+                        WebhookSecret::new),
                 new Seal(secret("TPAY_CLUSTER_SECRET")),
                 accessLog);
     }

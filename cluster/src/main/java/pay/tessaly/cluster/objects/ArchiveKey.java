@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import javax.crypto.KDF;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.HKDFParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import pay.tessaly.base.SecretSpellings;
 
 /** The secret that the archive is encrypted under. Each object has a key of its own, which is derived from it. */
 public final class ArchiveKey {
@@ -39,10 +40,14 @@ public final class ArchiveKey {
         return id;
     }
 
-    /** Whether that is this secret's id but for a newline at its end, which a file often adds and a shell drops. */
-    boolean differsByANewlineFrom(long otherId) {
-        String bare = new String(secret, UTF_8).stripTrailing();
-        return Stream.of("", "\n", "\r\n").anyMatch(end -> new ArchiveKey(bare + end, source).id == otherId);
+    /** The spelling of this secret that has that id. */
+    Optional<ArchiveKey> withId(long wanted) {
+        return id == wanted
+                ? Optional.of(this)
+                : SecretSpellings.of(new String(secret, UTF_8))
+                        .map(spelling -> new ArchiveKey(spelling, source))
+                        .filter(key -> key.id == wanted)
+                        .findFirst();
     }
 
     String source() {

@@ -95,22 +95,17 @@ final class Envelope {
             if (in.getInt() != FORM) {
                 throw new StoreException(Kind.UNREADABLE, "the object " + name + " was written by a later release");
             }
-            long keyId = in.getLong();
-            if (keyId != key.id()) {
-                throw new StoreException(
-                        Kind.UNREADABLE,
-                        "the object " + name + " is encrypted under another key than this " + key.source()
-                                + (key.differsByANewlineFrom(keyId)
-                                        ? ", which differs from it only by a newline at the end"
-                                        : "")
-                                + ": use the " + ArchiveKey.VARIABLE
-                                + " of the nodes that wrote it, or their TPAY_CLUSTER_SECRET if they had none");
-            }
+            ArchiveKey writers = key.withId(in.getLong())
+                    .orElseThrow(() -> new StoreException(
+                            Kind.UNREADABLE,
+                            "the object " + name + " is encrypted under another key than this " + key.source()
+                                    + ": use the " + ArchiveKey.VARIABLE
+                                    + " of the nodes that wrote it, or their TPAY_CLUSTER_SECRET if they had none"));
 
             byte[] salt = new byte[SALT_BYTES];
             this.name = name;
             contentBytes = in.get(salt).getInt();
-            objectKey = key.forObject(name, salt);
+            objectKey = writers.forObject(name, salt);
             header = Arrays.copyOf(head, HEADER_BYTES);
             start = Math.min(from, contentBytes);
             end = start + Math.min(length, contentBytes - start);

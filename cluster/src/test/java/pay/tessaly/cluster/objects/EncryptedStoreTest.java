@@ -67,11 +67,11 @@ class EncryptedStoreTest {
     }
 
     @Test
-    void andSaysIfOnlyANewlineDiffers() {
+    void butANewlineAtTheEndMakesNoOtherKey() {
         store(new ArchiveKey("the right secret\n", "TPAY_ARCHIVE_KEY"))
                 .put("a", TOKENS)
                 .join();
-        assertThat(failureOfReading(KEY, "a")).hasMessageContaining("only by a newline");
+        assertThat(store(KEY).get("a").join()).hasValue(TOKENS);
     }
 
     @Test

@@ -6,12 +6,15 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.SecretSpellings;
 import pay.tessaly.base.Sha256;
 
 /**
@@ -23,10 +26,14 @@ public final class Seal {
     private static final int NONCE_BYTES = 12;
     private static final int TAG_BITS = 128;
 
-    private final SecretKeySpec key;
+    /** The first one closes. */
+    private final List<SecretKeySpec> keys;
 
     public Seal(String clusterSecret) {
-        key = new SecretKeySpec(Sha256.newDigest().digest(("seal 1:" + clusterSecret).getBytes(UTF_8)), "AES");
+        keys = SecretSpellings.of(clusterSecret)
+                .map(spelling ->
+                        new SecretKeySpec(Sha256.newDigest().digest(("seal 1:" + spelling).getBytes(UTF_8)), "AES"))
+                .toList();
     }
 
     public String close(String secret) {
@@ -42,7 +49,7 @@ public final class Seal {
                 Arrays.copyOf(
                         Sha256.newDigest()
                                 .digest(new Encoder()
-                                        .bytes(key.getEncoded())
+                                        .bytes(keys.getFirst().getEncoded())
                                         .text(secret)
                                         .toBytes()),
                         NONCE_BYTES));
@@ -50,7 +57,7 @@ public final class Seal {
 
     private String close(String secret, byte[] nonce) {
         try {
-            byte[] hidden = cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(secret.getBytes(UTF_8));
+            byte[] hidden = cipher(Cipher.ENCRYPT_MODE, keys.getFirst(), nonce).doFinal(secret.getBytes(UTF_8));
             return Base64.getEncoder()
                     .encodeToString(new Encoder().bytes(nonce).bytes(hidden).toBytes());
         } catch (GeneralSecurityException impossible) {
@@ -60,15 +67,23 @@ public final class Seal {
 
     /** Null if it was closed under another cluster secret. */
     public @Nullable String open(String sealed) {
+        return keys.stream()
+                .map(key -> open(sealed, key))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static @Nullable String open(String sealed, SecretKeySpec key) {
         Decoder in = new Decoder(Base64.getDecoder().decode(sealed));
         try {
-            return new String(cipher(Cipher.DECRYPT_MODE, in.bytes()).doFinal(in.bytes()), UTF_8);
+            return new String(cipher(Cipher.DECRYPT_MODE, key, in.bytes()).doFinal(in.bytes()), UTF_8);
         } catch (GeneralSecurityException _) {
             return null;
         }
     }
 
-    private Cipher cipher(int mode, byte[] nonce) throws GeneralSecurityException {
+    private static Cipher cipher(int mode, SecretKeySpec key, byte[] nonce) throws GeneralSecurityException {
         Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
         cipher.init(mode, key, new GCMParameterSpec(TAG_BITS, nonce));
         return cipher;
