@@ -46,6 +46,21 @@ export function statementTests() {
     }
   });
 
+  test("statement: so does one that was won beside another of its capture", async () => {
+    await sell("two-disputes", { currency: "PLN" });
+    const { operations } = await api("GET", "/v1/checkouts/two-disputes/timeline");
+    for (const amount of [300, 400]) {
+      await simulate("chargebacks", { operation: operations[1].gateway_operation, amount });
+    }
+    await until("/v1/checkouts/two-disputes", ({ charged_back }) => charged_back === 700);
+    const [won] = (await api("GET", "/v1/late-facts?order=newest&seller=two-disputes")).late_facts;
+    await simulate("chargeback-reversals", { operation: won.gateway_operation });
+    await until("/v1/checkouts/two-disputes", ({ charged_back }) => charged_back === 700 - won.amount);
+    await visit("chargebacks?type=chargeback&seller=two-disputes");
+    await page.getByRole("cell", { name: /^Won$/ }).waitFor();
+    assert.equal(await page.getByRole("button", { name: "Take over" }).count(), 1);
+  });
+
   test("statement: the overview names what stops payments", async () => {
     await alter("/v1/overview", (now) => {
       const [first] = now.gateways;

@@ -20,6 +20,8 @@ names such as `note` and `card` count as typed. We first meant to refuse them ev
 one order in a hundred of a shop whose ids are random 63-bit numbers.
 
 One such card in ten has a barcode's check digit by chance. It is the very text of a barcode, which must pass, so no rule can refuse it.
+That is **open**, and `OpenAnswersTest.aCardThatIsAlsoABarcodeIsRefused` is expected to fail. The check digit once excused 19, 23
+and 24 digits too, where no barcode has to pass. `CardNumbersTest.aBarcodesCheckDigitExcusesNoCardOfAnotherLength` holds that fix.
 
 **Cost.** A value such as `order-4000123412341234`, with a dash, may be refused where it passed before.
 

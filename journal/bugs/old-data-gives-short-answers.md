@@ -8,7 +8,8 @@
 
 **Fix.** Once all nodes run 0.6, each ledger shard indexes its old payouts and returns, in one pass over its history
 (`OldPayouts`). Until that is over, a search that finds nothing gets 503. We first meant to start the pass when the level
-rises, but that code also runs whenever a checkpoint is loaded, where it must write nothing.
+rises, but that code also runs whenever a checkpoint is loaded, where it must write nothing. We also feared that the pass,
+which ends where 0.5 began, misses a later return of an old payout. It doesn't, since that is indexed as it is booked.
 
 **Open** for the audit log, where no fix exists. Those releases didn't store who canceled a checkout or changed a setting.
 Refusing to list such a period would bring no act back.

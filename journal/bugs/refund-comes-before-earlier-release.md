@@ -11,6 +11,8 @@ We then held the rest to be impossible, and for a merge of two histories it is. 
 No merge keeps both orders.
 
 **Fix.** There is nothing to merge if [the release's event is on the checkout's shard](../release-events.md). That waits for the level of 0.5, and older releases keep the first fix.
+For those it is **open**. Their histories hold no order between the two but that of two clocks, so waiting shows nothing, and refusing would withhold the events for good.
+`FeedOrderTest.aReleaseFromBefore05ComesBeforeARefundSoonAfter` is expected to fail.
 
 **Cost.** See that page.
 

@@ -17,5 +17,5 @@ Elsewhere it must wait. A request that is held up while a bad deploy rejects its
 
 **Cost.** A stop can take up to 5 s longer while the gateway is slow to answer refunds or payouts. The notes need level `V0_4`.
 
-**Test.** `GivenUpCallsTest`: `slowlyRejectedRefundsFailAcrossAPlannedRestart`, `slowlyRejectedRefundsFailAcrossASplit` and `refundsThatWereOnlyThrottledBeforeAPlannedRestartFailWhenTheyAreRejected`. `aRefundWhoseLastCopyGoesUnansweredAfterTheHandOverDoesNotFail` holds the limit.
+**Test.** `GivenUpCallsTest`: `slowlyRejectedRefundsFailAcrossAPlannedRestart`, `slowlyRejectedRefundsFailAcrossASplit` and `refundsThatWereOnlyThrottledBeforeAPlannedRestartFailWhenTheyAreRejected`. `aRefundWhoseLastCopyGoesUnansweredAfterTheHandOverDoesNotFail` holds the limit, and `slowlyRejectedRefundsFailAcrossACrash` is expected to fail.
 The simulation's planned restart killed the node 1 s after the hand-over. It now first waits as the real process does.

@@ -41,20 +41,49 @@ const concerns = ({ type, checkout, refund, payout, parent = "" }) => [
   type.startsWith("payout_") && h("a.id", { href: url`#/checkouts?find=${parent}` }, payout ?? parent),
 ];
 
+const MAX_PAGES = 5;
+
+/** The facts about its capture from itself on, oldest first, or none if it is too far back. @param {LateFact} chargeback */
+async function factsSince({ id, checkout, seller, parent }) {
+  /** @type {LateFact[]} */
+  const newer = [];
+  /** @type {string | undefined} */
+  let after;
+  let pagesLeft = MAX_PAGES;
+  do {
+    /** @type {Paged & {late_facts: LateFact[]}} */
+    const page = await get(`/v1/late-facts${search({ order: "newest", seller, after, limit: "100" })}`);
+    newer.push(...page.late_facts.filter((fact) => fact.checkout === checkout && fact.parent === parent));
+    after = page.next;
+  } while (after && --pagesLeft > 0 && !newer.some((fact) => fact.id === id));
+  return newer.slice(0, newer.findIndex((fact) => fact.id === id) + 1).reverse();
+}
+
+/** A win names only its capture, so its amount tells whose it is. @param {LateFact} chargeback @param {LateFact[]} facts */
+function isWon({ amount }, facts) {
+  let open = 0;
+  return facts
+    .filter((fact) => fact.amount === amount && fact.type.startsWith("chargeback"))
+    .some((fact) => (open += fact.type === "chargeback" ? 1 : -1) === 0);
+}
+
 /** Why its cost can't be taken over, or empty. @param {LateFact} chargeback */
 async function whySettled(chargeback) {
-  const { id, checkout = "", seller, parent, currency } = chargeback;
-  /** @type {[Promise<{fee: number, tax: number, platform_share: number} | undefined>, Promise<Checkout>, Promise<{late_facts: LateFact[]}>]} */
+  const { id, checkout = "", currency } = chargeback;
+  /** @type {[Promise<{fee: number, tax: number, platform_share: number} | undefined>, Promise<Checkout>, Promise<LateFact[]>]} */
   const reads = [
     get(url`/v1/late-facts/${id}/allocation`).catch((failure) =>
       failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
     ),
     get(url`/v1/checkouts/${checkout}`),
-    get(`/v1/late-facts${search({ order: "newest", type: "chargeback_reversal", seller, limit: "25" })}`),
+    factsSince(chargeback),
   ];
-  const [moved, { legs }, wins] = await Promise.all(reads);
+  const [moved, { legs }, facts] = await Promise.all(reads);
+  if (isWon(chargeback, facts)) {
+    return "Won";
+  }
   if (!legs.find((leg) => nameOf(leg) === nameOf(chargeback))?.charged_back) {
-    return wins.late_facts.some((win) => win.parent === parent) ? "Won" : "The seller bears nothing";
+    return facts.some((fact) => fact.type === "chargeback_reversal") ? "Won" : "The seller bears nothing";
   }
   return moved ? `${money(moved.fee + moved.tax + moved.platform_share, currency)} was taken over` : "";
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.api;
 
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -22,6 +23,9 @@ enum BareNumbers {
     /** Longer names than those that say by themselves that any number is a card's. */
     private static final Pattern CARDS_NAME = Pattern.compile(
             "(?i)((credit|debit|bank)card|diners club|(card|cc|payment)[ _-]?(details?|data|info))[^\\p{L}0-9]{0,4}$");
+
+    /** Of articles and parcels. None has 19 digits. */
+    private static final Set<Integer> BARCODE_LENGTHS = Set.of(13, 14, 20, 22);
 
     private final Pattern form;
     private final Pattern issued;
@@ -48,6 +52,9 @@ enum BareNumbers {
 
     /** GS1's check digit, which many carriers' numbers have too. */
     private static boolean endsAsABarcode(String digits) {
+        if (!BARCODE_LENGTHS.contains(digits.length())) {
+            return false;
+        }
         int sum = 0;
         for (int i = 0; i < digits.length(); i++) {
             sum += (digits.charAt(digits.length() - 1 - i) - '0') * (i % 2 == 0 ? 1 : 3);

@@ -479,6 +479,9 @@ public final class Exchange {
     }
 
     private boolean restsOnSettings(Problem problem) {
+        if (problem.isOfRetiredGateway()) {
+            return true;
+        }
         return (problem.status() == 404 || problem.status() == 409)
                 && route != null
                 && route.route().access() == Route.Access.ADMIN

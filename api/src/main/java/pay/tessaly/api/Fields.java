@@ -19,6 +19,9 @@ public final class Fields {
     private static final JsonValue EMPTY = JsonValue.parse(new byte[] {'{', '}'});
     private static final int NOT_LISTED = -1;
 
+    /** Elsewhere null is refused, since to leave out an amount may mean all of it. */
+    private static final Set<String> NULL_MEANS_NONE = Set.of("payment_method", GatewayJson.METHODS);
+
     private final JsonValue object;
 
     /** A bit for each field's name. Most that are asked for are left out, and need no search. */
@@ -77,7 +80,8 @@ public final class Fields {
     }
 
     public boolean has(String name) {
-        return !field(name).is(Kind.MISSING);
+        JsonValue value = field(name);
+        return !value.is(Kind.MISSING) && !(value.is(Kind.NULL) && NULL_MEANS_NONE.contains(name));
     }
 
     /** For an object whose names the client chooses. */

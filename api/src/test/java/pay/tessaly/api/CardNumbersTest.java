@@ -160,6 +160,12 @@ class CardNumbersTest {
                 .noneMatch(code -> isRefused(code) || CardNumbers.occursInRarerForm(code, BareNumbers.values()));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"6200000000000001685", "3700000000062641230", "40000000000008201230123"})
+    void aBarcodesCheckDigitExcusesNoCardOfAnotherLength(String card) {
+        assertThat(CardNumbers.occursInRarerForm(card, BareNumbers.values())).isTrue();
+    }
+
     private static String barcode(String start, int length, Random random) {
         StringBuilder code = new StringBuilder(start);
         random.ints(length - start.length() - 1L, 0, 10).forEach(code::append);

@@ -30,9 +30,13 @@ record CertifiedKey(PrivateKey key, List<X509Certificate> chain) {
 
     static CertifiedKey read(Path chainFile, Path keyFile) throws GeneralSecurityException, IOException {
         List<X509Certificate> chain = Trust.certificates(chainFile);
-        PrivateKey key = ReloadingSslContext.readKey(keyFile);
         PublicKey certified = chain.getFirst().getPublicKey();
         String algorithm = certified.getAlgorithm();
+        if (algorithm.equals("RSASSA-PSS")) {
+            throw new InvalidKeyException(chainFile.getFileName()
+                    + " is for an RSA-PSS key, which the TLS library can't use; get one for a plain RSA or an EC key");
+        }
+        PrivateKey key = ReloadingSslContext.readKey(keyFile);
         Signature proof = Signature.getInstance(
                 switch (algorithm) {
                     case "RSA" -> "SHA256withRSA";

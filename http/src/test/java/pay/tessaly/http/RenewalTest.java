@@ -40,6 +40,12 @@ class RenewalTest {
     }
 
     @Test
+    void anRsaPssKeyIsRefusedByName() throws Exception {
+        var identity = new Identity(issue("used", "RSASSA-PSS", "-1d"));
+        assertThatThrownBy(identity::forHttp).hasMessageContaining("get one for a plain RSA or an EC key");
+    }
+
+    @Test
     void aCertificateIsLoadedOnceItIsValid() throws Exception {
         var identity = new Identity(issue("used", "EC", "-1d"));
         ReloadingSslContext context = identity.forHttp();

@@ -3,6 +3,7 @@ package pay.tessaly.api.finance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -74,13 +75,12 @@ public final class RunRoutes {
     }
 
     private static void cancel(Exchange exchange) {
+        screenId(exchange, Subject.RUN, id -> write(exchange, new FinanceCommand.CancelRun(id)));
+    }
+
+    private static void screenId(Exchange exchange, Subject subject, Consumer<String> then) {
         String id = exchange.id(3, "id");
-        Ledgers.screenNames(
-                exchange,
-                Ledgers.home(exchange),
-                Subject.RUN.of(id),
-                List.of(id),
-                () -> write(exchange, new FinanceCommand.CancelRun(id)));
+        Ledgers.screenNames(exchange, Ledgers.home(exchange), subject.of(id), List.of(id), () -> then.accept(id));
     }
 
     /** The answer has no progress yet: reading that could fail, and the write has succeeded. */
@@ -189,13 +189,7 @@ public final class RunRoutes {
     }
 
     private static void stopSchedule(Exchange exchange) {
-        String id = exchange.id(3, "id");
-        Ledgers.screenNames(
-                exchange,
-                Ledgers.home(exchange),
-                Subject.SCHEDULE.of(id),
-                List.of(id),
-                () -> writeSchedule(exchange, new FinanceCommand.StopSchedule(id)));
+        screenId(exchange, Subject.SCHEDULE, id -> writeSchedule(exchange, new FinanceCommand.StopSchedule(id)));
     }
 
     private static void writeSchedule(Exchange exchange, FinanceCommand command) {

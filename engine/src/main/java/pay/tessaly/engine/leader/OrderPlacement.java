@@ -1,5 +1,6 @@
 package pay.tessaly.engine.leader;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
@@ -19,7 +20,16 @@ record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop) {
     record Choice(int place, @Nullable Answer refusal) {}
 
     Choice admit(String id, Order order, FeatureLevel level) {
-        return order.paymentMethods().isEmpty() ? admitPlain(id, order, level) : admitListed(id, order);
+        Choice choice = order.paymentMethods().isEmpty() ? admitPlain(id, order, level) : admitListed(id, order);
+        return NO_GATEWAY.equals(choice.refusal) && placesOf(order).allMatch(gateways.roster()::isRetired)
+                ? new Choice(choice.place, SagaScreen.RETIRED)
+                : choice;
+    }
+
+    private IntStream placesOf(Order order) {
+        return order.paymentMethods().isEmpty()
+                ? IntStream.range(0, gateways.roster().founded())
+                : order.paymentMethods().stream().mapToInt(PaymentMethod::place);
     }
 
     private Choice admitListed(String id, Order order) {

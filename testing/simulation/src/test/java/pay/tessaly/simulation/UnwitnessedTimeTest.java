@@ -1,10 +1,13 @@
 package pay.tessaly.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.HttpDates;
 import pay.tessaly.http.Response;
@@ -39,6 +42,31 @@ class UnwitnessedTimeTest {
         Instant now = Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + WEEK_MS);
         world.client().await("PUT", "/v1/cluster/time", "{\"now\":\"" + now + "\"}");
         assertThat(time.passUntil(this::isLed, 5000)).isTrue();
+    }
+
+    /** The setting outlives the start, and clocks that fall back to it would find their witness there. */
+    @Test
+    void aTimeThatWasConfirmedBeforeTheStartIsNoWitness() {
+        world.found();
+        world.client().await("PUT", "/v1/cluster/time", "{\"now\":\"" + Instant.ofEpochMilli(trueMs()) + "\"}");
+        long confirmedAtMs = time.nowMs();
+        time.passMs(3000);
+        world.machines().forEach(Machine::kill);
+        time.passMs(900_000);
+        long ageMs = time.nowMs() - confirmedAtMs;
+        world.machines().forEach(Machine::start);
+        assertThat(time.passUntil(this::isLed, 15_000)).isTrue();
+
+        world.machines().forEach(machine -> machine.setWallErrorMs(-ageMs));
+        time.passMs(2 * ClusterClock.LASTING_MS);
+        assertThat(world.machines())
+                .allSatisfy(machine -> assertThat(
+                                machine.node().reactors().getFirst().loop().wallMs())
+                        .isCloseTo(trueMs(), within(5000L)));
+    }
+
+    private long trueMs() {
+        return Timeline.EPOCH_MS + time.nowMs();
     }
 
     /** The stop was real, and one of the gateway's calls says so, slowly. */

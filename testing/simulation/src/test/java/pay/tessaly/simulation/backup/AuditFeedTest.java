@@ -123,6 +123,15 @@ class AuditFeedTest {
     void anAdminsWrites() {
         expect("PUT /v1/gateways/b " + CardGateway.resourceOf(1), "gateway.changed b");
         expect("PUT /v1/gateways/b {'state':'retired'}", "gateway.changed b");
+        expect("PUT /v1/webhooks/w {'url':'http://shop/a'}", "webhook.changed w");
+        expect("DELETE /v1/webhooks/w ", "webhook.removed w");
+        expect("POST /v1/intake/refunds/pause ", "intake.paused refunds");
+        expect("POST /v1/intake/refunds/resume ", "intake.resumed refunds");
+        expect("PUT /v1/cluster/checkout-shards {'count':3}", "cluster.changed checkout-shards");
+        send("POST /v1/keys {'name':'k','scope':'metrics'}");
+        send("POST /v1/keys/k/reinstate ");
+        assertThat(news()).containsExactly("key.created k by admin");
+        expect("DELETE /v1/keys/k ", "key.revoked k");
         expect("PUT /v1/cluster/nodes/n3/drain ", "node.drained n3");
         expect("DELETE /v1/cluster/nodes/n3/drain ", "node.activated n3");
         expect("PUT /v1/backup/last?taken_at_ms=1&expects_gateways=1 ", "backup.finished ");

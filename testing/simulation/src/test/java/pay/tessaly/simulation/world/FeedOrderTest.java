@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import tools.jackson.databind.JsonNode;
@@ -112,6 +113,14 @@ class FeedOrderTest {
                     .filteredOn(event -> event.endsWith(' ' + id))
                     .containsExactly("checkout.completed " + id, "funds.released " + id, "refund.succeeded " + id);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "refund-comes-before-earlier-release", withExceptions = AssertionError.class)
+    void aReleaseFromBefore05ComesBeforeARefundSoonAfter() {
+        world = new World(time, world.shape(), FeatureLevel.V0_4);
+        found();
+        alsoIfItIsSoonAfter();
     }
 
     /** Those are in the ledger's history, and keep their place and their id. */

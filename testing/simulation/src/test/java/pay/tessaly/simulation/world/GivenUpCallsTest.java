@@ -143,6 +143,18 @@ class GivenUpCallsTest extends DoubtWorld {
     }
 
     @Test
+    @ExpectedToFail(value = "slow-rejections-strand-refunds", withExceptions = AssertionError.class)
+    void slowlyRejectedRefundsFailAcrossACrash() {
+        world.gateway().delayIntercepted(2000);
+        List<String> refunds = refundsThatGet(REJECTION);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        time.passMs(90_000);
+
+        assertThat(refunds).extracting(this::status).containsOnly("failed");
+    }
+
+    @Test
     void slowlyRejectedRefundsFailAcrossAPlannedRestart() {
         world.gateway().delayIntercepted(2000);
         List<String> refunds = refundsThatGet(REJECTION);

@@ -29,6 +29,18 @@ class OldPayoutsTest {
     }
 
     @Test
+    void soIsALaterReturnOfSuchAPayout() {
+        api.takes(ApiWorld.order("c", 900, "'payment_method':'t'"));
+        String old = pay("old");
+        api.upgrade();
+        pay("new");
+        api.world.gateway().control("POST", "/sim/payout-returns", "{\"operation\": \"" + old + "\"}");
+        api.time.passMs(10_000);
+
+        assertThat(found(api.world.gateway().operations().getLast().id())).containsExactly("old");
+    }
+
+    @Test
     @ExpectedToFail(value = "old-data-gives-short-answers", withExceptions = AssertionError.class)
     void soIsWhoPausedPayouts() {
         api.takes("POST /v1/intake/payouts/pause");

@@ -70,6 +70,26 @@ class TrueRefusalsTest {
     }
 
     @Test
+    void anOrderIsNotToldToRetryAtARetiredGateway() {
+        api.takes("PUT /v1/gateways/b " + CardGateway.resourceOf(1));
+        String saved = order("saved", 9, "'payment_method':'t'");
+        api.takes(saved);
+        api.takes("PUT /v1/gateways/gateway-1 {'state':'retired'}");
+
+        for (String card : List.of("'payment_method':'t'", "'payment_methods':[{'gateway':'gateway-1','token':'t'}]")) {
+            assertThat(api.call(order("c", 9, card)).text("code")).isEqualTo("gateway_retired");
+        }
+        api.takes(saved);
+    }
+
+    @Test
+    void aNullPaymentMethodIsNone() {
+        String order = order("c", 9, "'payment_method':null,'payment_methods':null");
+        assertThat(api.call(order).text("detail")).startsWith("payment_method is missing");
+        api.takes(order.replace("}]", ",'funding':[{'source':'gifts','amount':9}]}]"));
+    }
+
+    @Test
     void aCutOffNodeDeniesNothingThatWasAddedSince() {
         Runnable reconnect = api.cutOff(other);
         String key = api.takes(healthy, "POST /v1/keys {'name':'k','scope':'checkout'}")
