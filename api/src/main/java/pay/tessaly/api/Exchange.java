@@ -47,9 +47,6 @@ public final class Exchange {
     private static final Answer AT_CAPACITY = Answer.overloaded(Answer.AT_CAPACITY);
     private static final Response AT_CAPACITY_RESPONSE = Problem.of(AT_CAPACITY).toResponse();
 
-    private static final Answer PACE_NOT_SHOWN = Answer.overloaded(Answer.PACE_NOT_SHOWN);
-    private static final long FIRST_WAIT_FOR_PACE_MS = 100;
-    private static final long MAX_WAIT_FOR_PACE_MS = 1000;
     private static final long CONFIRMATION_POLL_MS = 25;
 
     private final Reactor reactor;
@@ -227,34 +224,17 @@ public final class Exchange {
 
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
-        long sentMs = reactor.loop().nowMs();
-        int leader = reactor.view().liveLeader(shard.id());
-        commit(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
-            if (newWork != null) {
-                if (reactor.view().liveLeader(shard.id()) != leader) {
-                    newWork.leaderChanged();
-                } else if (answer instanceof Answer.Ok) {
-                    newWork.saved(reactor.loop().nowMs() - sentMs);
-                } else {
-                    newWork.failed(reactor.loop().nowMs() - sentMs);
-                }
-            }
-            long waitedMs = reactor.loop().nowMs() - startedMs;
-            if (answer.equals(PACE_NOT_SHOWN) && 2 * waitedMs < MAX_WAIT_FOR_PACE_MS) {
-                reactor.loop()
-                        .schedule(
-                                Math.max(FIRST_WAIT_FOR_PACE_MS, waitedMs),
-                                () -> run(() -> write(shard, command, then)));
-            } else if (answer instanceof Answer.Refused) {
+        TimedWrite timed = new TimedWrite(reactor, shard.id(), newWork);
+        commit(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, timed::endUnsaved, answer -> {
+            timed.end(answer instanceof Answer.Ok);
+            if (answer instanceof Answer.Refused) {
                 // At a slow gateway most requests end here, so nothing is thrown.
                 refuse(Problem.of(answer));
             } else {
                 then.accept(open(answer));
             }
         });
-        if (newWork != null) {
-            newWork.sent();
-        }
+        timed.sent();
     }
 
     /**
@@ -263,12 +243,17 @@ public final class Exchange {
      * @param changedNothing whether the shard turned the command down
      */
     public void commit(int shard, Encodable command, Predicate<Answer.Ok> changedNothing, Consumer<Answer> then) {
+        commit(shard, command, changedNothing, () -> {}, then);
+    }
+
+    private void commit(int shard, Encodable command, Predicate<Answer.Ok> changedNothing, Runnable ifPutOff, Consumer<Answer> then) {
         effects++;
         reactor.router()
                 .write(
                         shard,
                         command,
                         changedNothing,
+                        ifPutOff,
                         answer -> run(() -> {
                             if (answer instanceof Answer.Refused
                                     || (answer instanceof Answer.Ok ok && changedNothing.test(ok))) {

@@ -10,9 +10,6 @@ public sealed interface Answer extends Encodable {
 
     String AT_CAPACITY = "the cluster is at its capacity";
 
-    /** The gateway's next answers may end it, so it is worth asking again at once. */
-    String PACE_NOT_SHOWN = "the card gateway has yet to show how many such calls it takes";
-
     record Ok(byte[] bytes) implements Answer {
         public Decoder body() {
             return new Decoder(bytes);
@@ -33,6 +30,9 @@ public sealed interface Answer extends Encodable {
      * itself, is changing hands. Since V0_3.
      */
     record Moved(int shard) implements Answer {}
+
+    /** Also changed nothing. Room may come at any moment, so the router asks again for a while, and then refuses with this. Since V0_6. */
+    record NotYet(String detail) implements Answer {}
 
     static Answer ok(Encodable body) {
         return new Ok(body.toBytes());
@@ -55,6 +55,7 @@ public sealed interface Answer extends Encodable {
             case Unknown() -> out.number(2);
             case NotLeader(int leaderReplicaId) -> out.number(3).number(leaderReplicaId + 1);
             case Moved(int shard) -> out.number(4).number(shard);
+            case NotYet(String detail) -> out.number(5).text(detail);
         }
     }
 
@@ -66,6 +67,7 @@ public sealed interface Answer extends Encodable {
             case 2 -> new Unknown();
             case 3 -> new NotLeader(in.count() - 1);
             case 4 -> new Moved(in.count());
+            case 5 -> new NotYet(in.text());
             default -> throw MalformedException.unknown("answer", tag);
         };
     }

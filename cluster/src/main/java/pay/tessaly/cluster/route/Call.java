@@ -22,6 +22,10 @@ final class Call {
     @Nullable
     LongFunction<Encodable> shortened;
 
+    /** Runs when the shard first {@link Answer.NotYet puts it off}. */
+    Runnable ifPutOff = () -> {};
+
+    long putOffUntilMs = Long.MIN_VALUE;
     int sends;
 
     /** Copies that weren't refused. While there is one, nobody can say that the call changed nothing. */

@@ -39,6 +39,9 @@ public final class Router {
 
     private static final long SWEEP_MS = 20;
 
+    /** How long a call may be {@link Answer.NotYet put off}. The rest of its deadline is for the commit. */
+    private static final long MAX_PUT_OFF_MS = 2500;
+
     /** After a connection has closed, either end may drop what it sends for less than this. */
     private static final long RECONNECT_MS = 500;
 
@@ -101,8 +104,14 @@ public final class Router {
      * answer would be no promise, and becomes {@link Answer.Unknown}.
      */
     public void write(int shard, Encodable command, Predicate<Answer.Ok> turnedDown, Consumer<Answer> reply) {
+        write(shard, command, turnedDown, () -> {}, reply);
+    }
+
+    /** @param ifPutOff runs once if the shard has the call {@link Answer.NotYet wait}, so that its time says nothing of the shard's load */
+    public void write(int shard, Encodable command, Predicate<Answer.Ok> turnedDown, Runnable ifPutOff, Consumer<Answer> reply) {
         Call call = start(Message.Type.WRITE, shard, command, 0, reply);
         call.turnedDown = turnedDown;
+        call.ifPutOff = ifPutOff;
         admit(call);
     }
 
@@ -257,15 +266,15 @@ public final class Router {
                     throw Malformed.tooLateToDrop("an answer", wrong);
                 }
             }
-            case Answer.Refused refused -> {
+            case Answer.Refused _ -> {
                 onServed(call, from, false);
                 call.undecided--;
-                if (call.undecided > 0 && refused.detail().equals(Answer.PACE_NOT_SHOWN)) {
-                    // Its caller would hear only "unknown", and so wouldn't sit this out.
-                    call.replicaId = Shard.NO_REPLICA_ID;
-                } else {
-                    giveUp(call, answer);
-                }
+                giveUp(call, answer);
+            }
+            case Answer.NotYet(String detail) -> {
+                onServed(call, from, false);
+                call.undecided--;
+                putOff(call, detail);
             }
             case Answer.Moved(int shard) -> {
                 call.undecided--;
@@ -282,6 +291,20 @@ public final class Router {
                 }
             }
         }
+    }
+
+    /** Like held reads, such calls may take only half of the room. */
+    private void putOff(Call call, String why) {
+        long waitedMs = loop.nowMs() - call.startMs();
+        if (waitedMs >= MAX_PUT_OFF_MS || calls.size() > MAX_CALLS / 2) {
+            giveUp(call, Answer.overloaded(why));
+            return;
+        }
+        if (call.putOffUntilMs == Long.MIN_VALUE) {
+            call.ifPutOff.run();
+        }
+        call.replicaId = Shard.NO_REPLICA_ID;
+        call.putOffUntilMs = loop.nowMs() + Math.min(SWEEP_MS + waitedMs / 8, MAX_PUT_OFF_MS - waitedMs);
     }
 
     /** Takes a hint that the peer has died. */
@@ -368,7 +391,7 @@ public final class Router {
         for (Call call : calls.all()) {
             if (nowMs >= call.deadlineMs - (call.shortened == null ? 0 : DEADLINE_MS - WAIT_GRACE_MS)) {
                 giveUp(call, noLeader(call));
-            } else if (call.type != Message.Type.FETCH) {
+            } else if (call.type != Message.Type.FETCH && nowMs >= call.putOffUntilMs) {
                 if (!call.circuit.isOpen() || view.target(call.shard()) == Shard.NO_REPLICA_ID) {
                     resendIfDue(call, nowMs);
                 } else if (!mayStillBeAnswered(call, nowMs)) {

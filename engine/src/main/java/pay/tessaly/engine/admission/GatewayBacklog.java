@@ -15,9 +15,6 @@ final class GatewayBacklog {
     /** While calls go unanswered, the backlog is kept to what the gateway can do in this time once it is back. */
     private static final double MAX_OUTAGE_BACKLOG_S = 12;
 
-    /** So many of one lane may be open in the whole cluster before it has shown a pace. They end in time even at one a second. */
-    private static final double FIRST_CALLS = 33;
-
     /** A few calls that are stuck are no outage. */
     private static final int STRAY_OVERDUE_CALLS = 16;
 
@@ -25,16 +22,12 @@ final class GatewayBacklog {
 
     private final CallCounts totals = new CallCounts();
 
-    /** Calls of work that is admitted but not committed. Some never open, so the count fades. */
+    /** Calls of work that is counted on, and that nobody follows to its commit. Some never open, so the count fades. */
     private final List<DecayingRate> reserved = rateOfEach(1000);
 
-    /** The same, fading sooner, so that requests which open no call don't keep the first calls. */
-    private final List<DecayingRate> justReserved = rateOfEach(200);
+    /** Those of the commands in a {@link HeldRoom}. */
+    private final long[] held = new long[Priority.ALL.size()];
 
-    /** A limit refuses quickly, so an older call that hasn't been refused has got past it. */
-    private final List<DecayingRate> justOpened = rateOfEach(2000);
-
-    private final List<DecayingRate> refused = rateOfEach(3000);
     private final List<DecayingRate> settled = rateOfEach(1000);
     private final List<DecayingRate> sent = rateOfEach(1000);
     private final DecayingRate peakSettled = new DecayingRate(100_000);
@@ -49,7 +42,7 @@ final class GatewayBacklog {
     }
 
     void pass(long elapsedMs) {
-        List.of(reserved, justReserved, justOpened, refused, settled, sent)
+        List.of(reserved, settled, sent)
                 .forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
         peakSettled.pass(hasOverdueCalls() ? 0 : elapsedMs);
@@ -60,9 +53,6 @@ final class GatewayBacklog {
         double settledPerS = 0;
         for (Priority each : Priority.ALL) {
             reserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
-            justReserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
-            justOpened.get(each.ordinal()).add((double) counts.get(Count.OPENED, each));
-            refused.get(each.ordinal()).add((double) counts.get(Count.REFUSED, each));
             settled.get(each.ordinal()).add((double) counts.get(Count.SETTLED, each));
             sent.get(each.ordinal()).add((double) counts.get(Count.SENT, each));
             settledPerS += settled.get(each.ordinal()).perS();
@@ -81,12 +71,16 @@ final class GatewayBacklog {
             callsPerCheckout += (calls - callsPerCheckout) / checkoutsSeen;
         }
         reserved.get(lane.ordinal()).add(lane == Priority.AUTHORIZATION ? 1 : calls);
-        justReserved.get(lane.ordinal()).add(calls);
     }
 
-    /** How many calls are to come from those of this lane that are reserved, and from {@code more} of them. */
+    /** A negative number releases. */
+    void hold(Priority lane, int calls) {
+        held[lane.ordinal()] += calls;
+    }
+
+    /** How many calls are to come from those of this lane that are reserved or held, and from {@code more} of them. */
     double calls(Priority lane, long more) {
-        return (reserved.get(lane.ordinal()).count() + more) * (lane == Priority.AUTHORIZATION ? callsPerCheckout : 1);
+        return (reserved.get(lane.ordinal()).count() + held[lane.ordinal()] + more) * (lane == Priority.AUTHORIZATION ? callsPerCheckout : 1);
     }
 
     double owed(Priority lane) {
@@ -134,22 +128,16 @@ final class GatewayBacklog {
         return room;
     }
 
-    /** Like {@link #roomAtPace}, but it counts on next to nothing that the lane hasn't shown. A learned limit takes care of the older calls. */
-    double roomAtShownPace(Priority lane, double waitS, int nodes, boolean hasLimit) {
-        // Only transfers have limits of their own.
-        double perS = lane.isTransfer() ? settled.get(lane.ordinal()).perS() : peakPerS();
-        double active = (double) totals.get(ACTIVE, lane);
-        double untaken = !hasLimit && refused.get(lane.ordinal()).count() >= 1
-                ? active
-                : Math.min(active, Math.floor(justOpened.get(lane.ordinal()).count()));
-        return Math.max(FIRST_CALLS / nodes, perS * (latencyS + waitS))
-                - Math.floor(justReserved.get(lane.ordinal()).count())
-                - untaken;
-    }
-
-    /** How many more would wait no longer than this, if the lane took no more than it does now. This is a slow start. */
-    double roomAtPace(Priority lane, double waitS) {
-        return Math.max(MIN_PACE_PER_S, settled.get(lane.ordinal()).perS()) * (latencyS + waitS)
-                - calls(lane, totals.get(ACTIVE, lane));
+    /**
+     * How many more would wait no longer than this, if the lane took no more than it does now. This is a slow start.
+     *
+     * @param firstCalls the most that may be open on trust, at a gateway that has shown nothing
+     */
+    double roomAtPace(Priority lane, double waitS, double firstCalls) {
+        double withinS = latencyS + waitS;
+        // Only transfers have limits of their own, so any call's pace speaks for the rest.
+        double trusted = Math.max(firstCalls, lane.isTransfer() ? 0 : peakPerS() * withinS);
+        double shown = settled.get(lane.ordinal()).perS() * withinS;
+        return Math.max(Math.min(trusted, MIN_PACE_PER_S * withinS), shown) - calls(lane, totals.get(ACTIVE, lane));
     }
 }

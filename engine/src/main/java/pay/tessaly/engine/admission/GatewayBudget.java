@@ -6,7 +6,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.admission.CallCounts.Count;
 
 /**
@@ -25,6 +24,9 @@ public final class GatewayBudget {
 
     /** Payouts, which a bank may keep for days, stop at half of that, and all but checkouts at three quarters. */
     private static final double OPEN_SHARE = 5.0 / 6;
+
+    /** So many of one lane may be open in the whole cluster before it has shown a pace. They end in time even at one a second. */
+    private static final double FIRST_CALLS = 33;
 
     /** What a lane may have open, however few it takes. */
     private static final int MIN_OPEN_CALLS = 4;
@@ -276,11 +278,11 @@ public final class GatewayBudget {
     }
 
     /**
-     * Returns null and counts on the work, or says why it is refused.
+     * Returns null and counts on the work, or says why it is refused. Work that {@link Work#holdsRoom holds room} must be {@link #release released}.
      *
      * @param timeoutMs after which it would be undone
      */
-    public @Nullable String admit(Work work, int calls, long timeoutMs, long nowMs) {
+    public @Nullable Shortage admit(Work work, int calls, long timeoutMs, long nowMs) {
         if (work.lane == Priority.AUTHORIZATION && !strained) {
             return null;
         }
@@ -292,31 +294,34 @@ public final class GatewayBudget {
                         - inCluster(Count.SHOPPERS_CALLS, work.lane);
                 return room > 0 || takeShare(work, calls)
                         ? null
-                        : "the card gateway's rate limit is taken up by the shoppers who are at 3-D Secure";
+                        : Shortage.CROWD;
             }
             Room room = room(work, allowedS);
             if (room.calls <= 0) {
                 return room.why;
             }
-            if (!isPaceKnown(work.lane)
-                    && backlog.roomAtShownPace(work.lane, allowedS / 2, lease.nodes(), isSlow(work.lane)) <= 0) {
-                return Answer.PACE_NOT_SHOWN;
-            }
             // Its own calls may take as long again, or a large order would never fit.
             boolean isTooLarge = work != Work.CHECKOUT && calls > 2 * allowedS * capacityPerS();
             if (isTooLarge || (!takeShare(work, calls) && roomByRank(work) <= 0)) {
-                return Room.AT_RATE_LIMIT;
+                return Shortage.RATE_LIMIT;
             }
-            backlog.reserve(work.lane, calls);
+            if (work.holdsRoom()) {
+                backlog.hold(work.lane, calls);
+            } else {
+                backlog.reserve(work.lane, calls);
+            }
             return null;
         }
     }
 
-    /** An authorization needs none, since it can be left unsent. */
-    private boolean isPaceKnown(Priority lane) {
-        return lane == Priority.AUTHORIZATION
-                || declared.get().of(lane).isOn()
-                || (lane.isOfSale() && lease.whole().isOn());
+    synchronized void release(Work work, int calls) {
+        backlog.hold(work.lane, -calls);
+    }
+
+    /** For admitted work whose command may never come. Its room fades, and needs no release. */
+    synchronized void letFade(Work work, int calls) {
+        release(work, calls);
+        backlog.reserve(work.lane, calls);
     }
 
     /** Whether it has room for an accepted checkout that could wait at another gateway. Many come at once, so they start slowly. If so, it counts on it. */
@@ -324,7 +329,7 @@ public final class GatewayBudget {
         advance(nowMs);
         double allowedS = DEADLINE_SHARE * FINAL_WITHIN_MS / 1000;
         boolean hasRoom =
-                Math.min(room(Work.CHECKOUT, allowedS).calls, backlog.roomAtPace(Priority.AUTHORIZATION, allowedS / 2))
+                Math.min(room(Work.CHECKOUT, allowedS).calls, backlog.roomAtPace(Priority.AUTHORIZATION, allowedS / 2, firstCalls(Work.CHECKOUT)))
                         > 0;
         if (hasRoom) {
             backlog.reserve(Priority.AUTHORIZATION, calls);
@@ -362,7 +367,7 @@ public final class GatewayBudget {
     private synchronized int spare(Work work, int wanted, long nowMs) {
         advance(nowMs);
         double room = Math.min(
-                room(work, DEADLINE_SHARE * FINAL_WITHIN_MS / 1000).calls, roomAtPace(work.lane, 2 * work.patienceS));
+                room(work, DEADLINE_SHARE * FINAL_WITHIN_MS / 1000).calls, roomAtPace(work, 2 * work.patienceS));
         room = work == Work.RUN ? Math.min(room, runTokens.available()) : room;
         int granted = (int) Math.clamp(Math.ceil(Math.min(room, roomByRank(work))), 0, wanted);
         int ofShare =
@@ -370,10 +375,8 @@ public final class GatewayBudget {
         return granted == 0 && takeShare(work, ofShare) ? ofShare : granted;
     }
 
-    private record Room(double calls, String why) {
-        static final String AT_RATE_LIMIT = "the card gateway is at its rate limit";
-
-        Room atMost(double fewer, String otherWhy) {
+    private record Room(double calls, Shortage why) {
+        Room atMost(double fewer, Shortage otherWhy) {
             return calls > 0 && fewer < calls ? new Room(fewer, otherWhy) : this;
         }
     }
@@ -384,18 +387,28 @@ public final class GatewayBudget {
         int quarters = lane == Priority.AUTHORIZATION ? 4 : lane == Priority.PAYOUT ? 2 : 3;
         // A pace that was only seen counts for half: other nodes may be counting on it too, and it may fall.
         double ofLane = Math.max(MIN_OPEN_CALLS, lease.of(lane).capacityPerS() * (backlog.latencyS() + allowedS / 2));
-        return new Room(mostOpenCalls() / 4 * quarters - backlog.open(), "too many calls to the card gateway are open")
-                .atMost(capacityPerS() * allowedS - queuedFrom(Priority.CAPTURE, lane), Room.AT_RATE_LIMIT)
+        return new Room(mostOpenCalls() / 4 * quarters - backlog.open(), Shortage.OPEN_CALLS)
+                .atMost(capacityPerS() * allowedS - queuedFrom(Priority.CAPTURE, lane), Shortage.RATE_LIMIT)
                 .atMost(
                         isSlow(lane) ? ofLane - inCluster(Count.OPEN, lane) : Double.POSITIVE_INFINITY,
-                        Room.AT_RATE_LIMIT)
-                .atMost(backlog.roomInOutage(lane), "the card gateway isn't answering, and open payments come first")
-                .atMost(roomAtPace(lane, allowedS / 2), "the card gateway has yet to show that it takes more");
+                        Shortage.RATE_LIMIT)
+                .atMost(backlog.roomInOutage(lane), Shortage.OUTAGE)
+                .atMost(roomAtPace(work, allowedS / 2), Shortage.PACE_NOT_SHOWN);
     }
 
-    private double roomAtPace(Priority lane, double waitS) {
-        double yieldsS = lease.whole().isOn() ? lane.yieldsMs / 1000.0 : 0;
-        return lane == Priority.AUTHORIZATION ? Double.POSITIVE_INFINITY : backlog.roomAtPace(lane, waitS + yieldsS);
+    /** An authorization needs no slow start, since it can be left unsent. */
+    private double roomAtPace(Work work, double waitS) {
+        double yieldsS = lease.whole().isOn() ? work.lane.yieldsMs / 1000.0 : 0;
+        return work.lane == Priority.AUTHORIZATION
+                ? Double.POSITIVE_INFINITY
+                : backlog.roomAtPace(work.lane, waitS + yieldsS, firstCalls(work));
+    }
+
+    /** Background work asks for little at a time anyway. A limit that a transfer's lane has just learned may still be far too high. */
+    private double firstCalls(Work work) {
+        boolean isPaceKnown = declared.get().of(work.lane).isOn()
+                || (work.lane.isOfSale() && lease.whole().isOn());
+        return isPaceKnown || !work.holdsRoom() ? Double.POSITIVE_INFINITY : FIRST_CALLS / lease.nodes();
     }
 
     /** Captures that were taken before the limit was known delay checkouts, but don't keep them out. */

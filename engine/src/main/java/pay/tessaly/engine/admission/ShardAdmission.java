@@ -1,5 +1,6 @@
 package pay.tessaly.engine.admission;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +39,14 @@ public final class ShardAdmission {
     /** Until when each saga that was admitted ahead of its write may start. The oldest comes first. */
     private final Map<String, Long> admittedAhead = new LinkedHashMap<>();
 
+    private final Supplier<FeatureLevel> level;
+    private final HeldRoom held;
+    private boolean isAskedAhead;
     private long nextSlowStepMs = Long.MIN_VALUE;
 
-    public ShardAdmission(Loop loop, Leader leader, MemoryCaps caps) {
+    public ShardAdmission(Loop loop, Leader leader, MemoryCaps caps, Supplier<FeatureLevel> level) {
+        this.level = level;
+        held = new HeldRoom(loop, leader);
         this.loop = loop;
         this.leader = leader;
 
@@ -53,11 +59,21 @@ public final class ShardAdmission {
         for (var each = admittedAhead.values().iterator(); each.hasNext() && each.next() <= loop.nowMs(); ) {
             each.remove();
         }
-        Answer refusal = ask.get();
-        if (refusal == null) {
-            admittedAhead.put(key, loop.nowMs() + AHEAD_MS);
+        isAskedAhead = true;
+        try {
+            Answer refusal = ask.get();
+            if (refusal == null) {
+                admittedAhead.put(key, loop.nowMs() + AHEAD_MS);
+            }
+            return refusal;
+        } finally {
+            isAskedAhead = false;
         }
-        return refusal;
+    }
+
+    /** The term as leader is over. */
+    public void end() {
+        held.end();
     }
 
     /** Whether this saga has just been admitted {@link #ahead}. That counts once. */
@@ -76,11 +92,11 @@ public final class ShardAdmission {
         }
         long timeoutMs = order.manualCapture() ? GatewayBudget.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
         int captures = Crowd.capturesOf(order);
-        String crowded = order.threeDSecure() == null
+        Shortage crowded = order.threeDSecure() == null
                 ? null
                 : gateway.admit(Work.SHOPPER, Crowd.callsOf(captures), timeoutMs, loop.nowMs());
         return crowded != null
-                ? Answer.overloaded(crowded)
+                ? refusal(crowded)
                 : admit(true, gateway, Work.CHECKOUT, 1 + captures, timeoutMs);
     }
 
@@ -102,8 +118,8 @@ public final class ShardAdmission {
         boolean swellsCrowd = hold.order().threeDSecure() != null
                 && hold.phase() == Checkout.Phase.AUTHORIZING
                 && Crowd.callsOf(Crowd.capturesOf(hold) + legs) > Crowd.callsOf(0);
-        String crowded = swellsCrowd ? gateway.admit(Work.SHOPPER, Crowd.callsOf(legs), timeoutMs, loop.nowMs()) : null;
-        return crowded != null ? Answer.overloaded(crowded) : admit(false, gateway, Work.CAPTURE, legs, timeoutMs);
+        Shortage crowded = swellsCrowd ? gateway.admit(Work.SHOPPER, Crowd.callsOf(legs), timeoutMs, loop.nowMs()) : null;
+        return crowded != null ? refusal(crowded) : admit(false, gateway, Work.CAPTURE, legs, timeoutMs);
     }
 
     public @Nullable Answer refunds(GatewayBudget gateway, int count) {
@@ -147,11 +163,26 @@ public final class ShardAdmission {
     }
 
     private @Nullable Answer admit(boolean newSaga, GatewayBudget gateway, Work work, int calls, long timeoutMs) {
-        String why = whyFull(newSaga);
-        if (why == null) {
-            why = gateway.admit(work, calls, timeoutMs, loop.nowMs());
+        Answer full = admitWithoutCalls(newSaga);
+        if (full != null) {
+            return full;
         }
-        return why == null ? null : Answer.overloaded(why);
+        Shortage shortage = gateway.admit(work, calls, timeoutMs, loop.nowMs());
+        if (shortage != null) {
+            return refusal(shortage);
+        }
+        if (work.holdsRoom() && isAskedAhead) {
+            gateway.letFade(work, calls);
+        } else if (work.holdsRoom()) {
+            held.untilCommitted(gateway, work, calls);
+        }
+        return null;
+    }
+
+    private Answer refusal(Shortage shortage) {
+        return shortage == Shortage.PACE_NOT_SHOWN && level.get().atLeast(FeatureLevel.V0_6)
+                ? new Answer.NotYet(shortage.detail())
+                : Answer.overloaded(shortage.detail());
     }
 
     private @Nullable Answer admitWithoutCalls(boolean newSaga) {

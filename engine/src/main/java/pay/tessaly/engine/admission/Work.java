@@ -27,4 +27,12 @@ public enum Work {
         this.patienceS = patienceS;
         this.share = share;
     }
+
+    /** Whether a client asks for it, and its calls must be made once it has committed. Until then it is in a {@link HeldRoom}. */
+    boolean holdsRoom() {
+        return switch (this) {
+            case CAPTURE, CANCEL, REFUND, PAYOUT -> true;
+            case CHECKOUT, SHOPPER, EXPIRY, RUN -> false;
+        };
+    }
 }

@@ -66,7 +66,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 leader,
                 context.history(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
-        admission = new ShardAdmission(reactor.loop(), leader, this::capReached);
+        admission = new ShardAdmission(reactor.loop(), leader, this::capReached, sagas::level);
         placement = new OrderPlacement(context.gateways(), admission, reactor.loop());
         commits = context.meters().steps().commits(context.shard().kind());
         watches = new Watches(reactor.loop(), sagas, leader.gate());
@@ -293,6 +293,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 briefing -> tellSuccessor(new Instruction.Brief(briefing)),
                 refusal -> tellSuccessor(new Instruction.Refused(refusal)),
                 context.lastAnswers());
+        admission.end();
         calls.end();
         watches.end();
     }

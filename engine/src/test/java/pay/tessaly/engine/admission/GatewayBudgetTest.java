@@ -58,7 +58,11 @@ class GatewayBudgetTest {
     }
 
     private @Nullable String ask(Work work) {
-        return budget.admit(work, 1, TIMEOUT_MS, loop.nowMs);
+        return detailOf(budget.admit(work, 1, TIMEOUT_MS, loop.nowMs));
+    }
+
+    private static @Nullable String detailOf(@Nullable Shortage shortage) {
+        return shortage == null ? null : shortage.detail();
     }
 
     private int capturesTaken(long timeoutMs) {
@@ -111,7 +115,7 @@ class GatewayBudgetTest {
         CallCounts counts = new CallCounts();
         counts.add(State.WAITING, Priority.AUTHORIZATION, 42_000);
         other.report(counts, loop.nowMs);
-        assertThat(other.admit(Work.CHECKOUT, 1, TIMEOUT_MS, loop.nowMs)).contains("too many calls");
+        assertThat(other.admit(Work.CHECKOUT, 1, TIMEOUT_MS, loop.nowMs)).isEqualTo(Shortage.OPEN_CALLS);
     }
 
     @Test
@@ -269,7 +273,7 @@ class GatewayBudgetTest {
 
     private @Nullable String whyCrowded() {
         budget.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs);
-        return budget.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs);
+        return detailOf(budget.admit(Work.SHOPPER, 5, TIMEOUT_MS, loop.nowMs));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import pay.tessaly.engine.admission.Shortage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -133,7 +134,8 @@ class GatewaySchedulerTest {
     }
 
     private @Nullable String whyFullAt(int place) {
-        return budgets.get(place).admit(Work.CHECKOUT, 2, 900_000, loop.nowMs);
+        Shortage shortage = budgets.get(place).admit(Work.CHECKOUT, 2, 900_000, loop.nowMs);
+        return shortage == null ? null : shortage.detail();
     }
 
     /** A thousand, on a reactor that has settled nothing yet. */

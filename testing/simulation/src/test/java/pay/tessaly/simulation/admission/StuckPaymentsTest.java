@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.admission;
 
+import pay.tessaly.gatewaysimulator.model.Weather;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -206,6 +207,40 @@ class StuckPaymentsTest extends ShopWorld {
         time.passMs(70_000);
 
         assertThat(refunds.made()).hasSize(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1500})
+    void alsoIfItsAnswersAreSlow(int latencyMs) {
+        shop.sell(100, 6000);
+        world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": %d, \"p99\": %<d}}".formatted(latencyMs)));
+        Refunds refunds = askForRefunds(200, 0);
+        time.passMs(70_000);
+
+        assertThat(refunds.made().size()).isEqualTo(200);
+    }
+
+    @Test
+    void aBurstOfRefundsEndsInTimeThoughItsRefusalsAreSlow() {
+        shop.sell(100, 6000);
+        takeOneRefundEvery(1000);
+        world.gateway().delayIntercepted(2500);
+        Refunds refunds = askForRefunds(300, 10);
+        shop.sell(5, 75_000);
+
+        refunds.expectNoneLate();
+    }
+
+    @Test
+    void requestsThatOpenNoCallHoldNoRoom() {
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 300; i++) {
+            world.client().call("PUT", "/v1/sellers/s/payouts/p" + i, "{\"currency\": \"USD\", \"amount\": 5}", replies::add);
+            time.passMs(7);
+        }
+        time.passMs(5000);
+
+        assertThat(replies).hasSize(300).map(Reply::status).containsOnly(200);
     }
 
     private static String keyOf(Request request) {
