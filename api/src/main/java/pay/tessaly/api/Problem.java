@@ -167,7 +167,7 @@ public final class Problem extends RuntimeException {
                 new Problem(
                         409,
                         "hold_in_doubt",
-                        "a restore may have lost a cancel of this checkout; send any again, and then confirm the checkout");
+                        "a restore may have lost a cancel or timeout of this checkout; cancel what had ended, and then confirm the checkout");
             case EXCEEDS_HELD ->
                 new Problem(409, "exceeds_held", "the amount is more than platform:tax holds in this currency");
             case GATEWAY_RETIRED ->

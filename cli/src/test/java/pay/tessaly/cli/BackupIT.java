@@ -41,6 +41,8 @@ class BackupIT {
     private static final Secrets SECRETS = Secrets.fresh();
     private static final int CLIENTS = 8;
     private static final String PAYOUT = "{\"currency\": \"USD\", \"amount\": 300}";
+    private static final String HOLD = """
+            {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "manual", "legs": [{"seller": "h", "amount": 70}]}""";
     private static final String PAYABLE = "/v1/accounts/seller:s-0:payable?currency=USD";
 
     @TempDir
@@ -72,6 +74,9 @@ class BackupIT {
                     .as("a position inside a record is no damage")
                     .content()
                     .doesNotContain("is damaged");
+            for (String id : List.of("listed", "unlisted")) {
+                insist(admin, "PUT", "/v1/checkouts/" + id + "?wait=10&until=authorized", HOLD);
+            }
             cluster.nodes().forEach(node -> node.process().kill());
             Instant lostAt = Instant.now();
             List<String> moved = moneyMoved(gateway);
@@ -143,18 +148,39 @@ class BackupIT {
             assertThat(moneyMoved(gateway)).isEqualTo(moved);
             assertThat(booked(admin)).containsExactlyInAnyOrderElementsOf(moved);
             tpay(0, "verify", url);
-            resumeAndFinish(url);
+            resumeAndFinish(url, gateway);
             assertThat(cluster.crashes()).isEmpty();
         }
         aDamagedBackupIsRefused();
     }
 
-    private void resumeAndFinish(String url) throws Exception {
+    private void resumeAndFinish(String url, GatewayControl gateway) throws Exception {
         assertThat(tpay(0, "recover", "--resume", url)).contains("Tpay-Era", "tpay open-payouts");
         assertThat(tpay(0, "open-payouts", "--gateways=gateway-1", "--pending=/dev/null", "--old-nodes-destroyed", url))
                 .contains("Payouts are open");
-        assertThat(tpay(0, "recover", "--finish", url)).contains("no longer searched");
-        assertThat(tpay(0, "recover", "--finish", url)).contains("finished already");
+
+        List<String> lines = new ArrayList<>(List.of("", "another-cluster:a:unlisted::1"));
+        gateway.dump(operation -> {
+            if (operation.type() == OperationType.AUTHORIZATION && !"unlisted".equals(operation.checkout())) {
+                lines.add(operation.reference() + '\r');
+            }
+        });
+        Files.write(folder.resolve("holds.txt"), lines);
+        assertThat(tpay(1, "recover", "--finish", "--holds=missing.txt", url)).contains("must be a readable file");
+        assertThat(tpay(0, "recover", "--finish", "--holds=holds.txt", url)).contains("no longer searched first. 1 authorizations");
+        assertThat(voidedHolds(gateway)).containsExactly("listed");
+        assertThat(tpay(0, "recover", "--finish", url)).contains("finished already. 1 authorizations");
+        assertThat(voidedHolds(gateway)).containsExactlyInAnyOrder("listed", "unlisted");
+    }
+
+    private static List<String> voidedHolds(GatewayControl gateway) {
+        List<String> checkouts = new ArrayList<>();
+        gateway.dump(operation -> {
+            if (operation.type() == OperationType.VOID) {
+                checkouts.add(operation.checkout());
+            }
+        });
+        return checkouts;
     }
 
     private static AdminClient newKey(LocalCluster cluster, String name) {

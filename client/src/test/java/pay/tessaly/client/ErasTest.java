@@ -1,5 +1,6 @@
 package pay.tessaly.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,6 +63,19 @@ class ErasTest {
                 var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
             assertThatThrownBy(() -> put(client, "anothers")).hasMessageContaining("old_era");
             assertThat(put(client.inEra("second"), "new").status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore-charges-a-rejected-order", withExceptions = AssertionError.class)
+    void norForAnothersOldIdAfterwards() throws Exception {
+        try (var nodes = new ScriptedNodes(1, this::answer);
+                var first = new Connection(nodes.urls(), "key", Retries.DEFAULT);
+                var second = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
+            put(first, "old");
+            resume(Duration.ofMinutes(1));
+
+            assertThatThrownBy(() -> put(second, "old")).hasMessageContaining("old_era");
         }
     }
 

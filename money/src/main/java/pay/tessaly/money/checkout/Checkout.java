@@ -106,6 +106,9 @@ public final class Checkout implements Saga {
     /** In a restored shard: it was made as a new one, or its client has confirmed it. It holds for the count in {@link #restores}. */
     boolean vouchedFor;
 
+    /** A restore has lost how its wait for the authorization ended. It may have been canceled or timed out there, with no void made. */
+    boolean lostItsWait;
+
     int unposted;
     long deadlineMs;
     long changedAtMs;

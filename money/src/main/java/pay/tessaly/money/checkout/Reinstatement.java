@@ -41,6 +41,9 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
             } else if (hold != null && hold.wasMade() && checkout.perLeg() != null) {
                 // These captures were due at the pass, and one that failed alone leaves no void.
                 PerLeg.of(checkout).declineUnopened(checkout, context);
+            } else if (isChargedAtItsPass() && context.level().atLeast(FeatureLevel.V0_6)) {
+                // It may have been canceled with no void made, and no call of its shop would come before the charge.
+                undo(Reason.TIMED_OUT);
             }
             return;
         }
@@ -61,6 +64,11 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         } else {
             captureOrUndo();
         }
+    }
+
+    private boolean isChargedAtItsPass() {
+        PerLeg asked = checkout.perLeg();
+        return asked == null ? !checkout.awaitsCaptureRequest() : legs().anyMatch(leg -> asked.state(leg) == PerLeg.State.CAPTURING);
     }
 
     private boolean hasLegsThatEndAlone(@Nullable Trace voiding) {

@@ -68,12 +68,12 @@ public final class Restoration implements Encodable {
         return count > 0 && shard.find(sagaKey) instanceof Checkout checkout && doubts(checkout);
     }
 
-    /** The cancel of one leg among several makes no call, and nor does that of an order with no card. */
+    /** The cancel of one leg among several makes no call, and nor does that of an order with no card. One before the authorization is shown before its void. */
     public boolean mayHaveLostCancel(Checkout checkout) {
         return (!checkout.vouchedFor || checkout.resent || checkout.restores != count)
                 && count > 0
                 && checkout.awaitsCaptureRequest()
-                && (checkout.order().legCount() > 1 || !checkout.order().needsCard());
+                && (checkout.order().legCount() > 1 || !checkout.order().needsCard() || checkout.lostItsWait);
     }
 
     private Reply confirm(String id, Context context) {
@@ -87,6 +87,7 @@ public final class Restoration implements Encodable {
             checkout.resent = false;
             checkout.restores = count;
             checkout.vouchedFor = true;
+            checkout.lostItsWait = false;
             checkout.hasReleasedForm = false;
             shard.changed(checkout, context);
             context.effects().accepted(Act.of("checkout.confirmed", "").about(id, ""));
@@ -146,6 +147,10 @@ public final class Restoration implements Encodable {
             if (shard.find(id) instanceof Checkout checkout && !checkout.isFinal()) {
                 checkout.resent = false;
                 checkout.vouchedFor = false;
+                if (checkout.phase == Checkout.Phase.AUTHORIZING && checkout.awaitsCaptureRequest() && context.level().atLeast(FeatureLevel.V0_6)) {
+                    checkout.lostItsWait = true;
+                    checkout.hasReleasedForm = false;
+                }
                 checkout.restores = count;
                 step.accept(new Reinstatement(checkout, traces, context));
                 shard.changed(checkout, context);

@@ -81,24 +81,30 @@ class RestoredEventsTest {
         if (type == OperationType.REFUND) {
             shop.refund("c", "a", 100);
         }
+        shop.world.time().passMs(20_000);
+        assertThat(story(shop)).as("before the finish").isEqualTo(story);
+
         shop.call("DELETE", "/v1/restore", "");
         shop.world.time().passMs(20_000);
-
         assertThat(story(shop)).isEqualTo(story);
     }
 
     /** Its shop may have heard of the success and not of the failure. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aRefundThatNobodySendsAgainIsReturnedAtTheFinish(boolean leaderCrashes) {
-        Shop shop = new Shop();
+    @CsvSource({"V0_5, false", "V0_5, true", "V0_6, false", "V0_6, true"})
+    void aRefundThatNobodySendsAgainIsReturnedAsSoonAsItIsGivenUp(FeatureLevel level, boolean leaderCrashes) {
+        Shop shop = new Shop(level);
         lose(shop, OperationType.REFUND, true);
         shop.steps.await("can_resume");
         if (leaderCrashes) {
             Restarts.ofLeader(shop.world, ShardKinds.CHECKOUT, "c");
         }
         shop.steps.resume("{}");
-        shop.call("DELETE", "/v1/restore", "");
+        if (level.atLeast(FeatureLevel.V0_6)) {
+            shop.world.time().passMs(leaderCrashes ? 0 : 60_000);
+            assertThat(story(shop)).as("while its request may yet come").hasSize(1);
+            shop.call("DELETE", "/v1/restore", "");
+        }
         shop.world.time().passMs(5000);
 
         assertThat(story(shop))
@@ -107,9 +113,9 @@ class RestoredEventsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aSplitBeforeTheResumeLeavesEachOneEvent(boolean areSentAgain) {
-        assertThat(eventsAfterSplit(areSentAgain))
+    @CsvSource({"V0_5, false", "V0_5, true", "V0_6, false", "V0_6, true"})
+    void aSplitBeforeTheResumeLeavesEachOneEvent(FeatureLevel level, boolean areSentAgain) {
+        assertThat(eventsAfterSplit(level, areSentAgain))
                 .map(event -> event.path("type").asString())
                 .filteredOn("capture.failed"::equals)
                 .hasSize(SPLIT_SALES);
@@ -117,7 +123,7 @@ class RestoredEventsTest {
 
     @Test
     void whichComesAfterItsSale() {
-        List<JsonNode> events = eventsAfterSplit(true);
+        List<JsonNode> events = eventsAfterSplit(FeatureLevel.LATEST, true);
 
         for (int sale = 0; sale < SPLIT_SALES; sale++) {
             String id = "c" + sale;
@@ -130,8 +136,8 @@ class RestoredEventsTest {
         }
     }
 
-    private static List<JsonNode> eventsAfterSplit(boolean areSentAgain) {
-        Shop shop = new Shop();
+    private static List<JsonNode> eventsAfterSplit(FeatureLevel level, boolean areSentAgain) {
+        Shop shop = new Shop(level);
         shop.backUp();
         for (int sale = 0; sale < SPLIT_SALES; sale++) {
             shop.sell("c" + sale, "a");
@@ -147,7 +153,7 @@ class RestoredEventsTest {
             shop.order("c" + sale, "", "a");
         }
         shop.steps.resume("{}");
-        if (!areSentAgain) {
+        if (!areSentAgain && level.atLeast(FeatureLevel.V0_6)) {
             shop.call("DELETE", "/v1/restore", "");
         }
         shop.world.time().passMs(20_000);

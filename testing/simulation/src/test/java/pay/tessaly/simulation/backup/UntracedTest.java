@@ -340,28 +340,84 @@ class UntracedTest {
         assertThat(statusAfterALostTimeout(false)).isEqualTo("compensated");
     }
 
+    /** The gateway has the same record as if it had been passed in time. */
     @Test
-    @ExpectedToFail(value = "restore-revives-unvoided-challenge", withExceptions = AssertionError.class)
-    void norIsAManualOneThatWasPassedSince() {
-        assertThat(statusAfterALostTimeout(true)).isEqualTo("compensated");
+    void norIsAManualOneThatWasPassedSinceCaptured() {
+        statusAfterALostTimeout(true);
+
+        expectOnlyItsShopsWordToCaptureIt();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norOneThatWasCanceledBeforeItsAuthorizationAnswered(boolean isInBackup) {
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 20000, \"p99\": 20000}}"));
+        shop.refuse("/v1/voids", 502);
+        shop.order("c", Shop.MANUAL, "a");
+        if (isInBackup) {
+            shop.backUp();
+        }
+        assertThat(shop.postOnce("c/cancel").text("status")).isEqualTo("compensating");
+        shop.restoreAndPromote();
+        shop.order("c", Shop.MANUAL, "a");
+        shop.steps.resumeSales("{}");
+
+        expectOnlyItsShopsWordToCaptureIt();
+    }
+
+    private void expectOnlyItsShopsWordToCaptureIt() {
+        shop.world.machines().forEach(Machine::kill);
+        shop.world.machines().forEach(Machine::start);
+        assertThat(shop.post("c/capture").text("code")).isEqualTo("hold_in_doubt");
+        assertThat(shop.post("c/legs/a/capture").text("code")).isEqualTo("hold_in_doubt");
+        assertThat(shop.made(OperationType.CAPTURE)).isEmpty();
+
+        shop.post("c/confirm");
+        assertThat(shop.post("c/capture").text("status")).isEqualTo("completed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChallengeInTheBackupThatWasCanceledWithoutAVoidIsNotCharged(boolean isPassedBeforeTheLoss) {
+        String page = challenge(challenged(600).replace("manual", "automatic"));
+        shop.backUp();
+        shop.refuse("/v1/voids", 502);
+        assertThat(shop.postOnce("c/cancel").text("status")).isEqualTo("compensating");
+        if (isPassedBeforeTheLoss) {
+            pass(page);
+        }
+        recover();
+        shop.world.time().passMs(60_000);
+
+        assertThat(statusOf(shop)).isEqualTo("compensated");
+        assertThat(shop.made(OperationType.CAPTURE)).isEmpty();
+    }
+
+    private static String challenged(int timeoutS) {
+        return OTHER_CARD.replace(
+                "\"tok_other\"",
+                "\"tok_3ds\", \"three_d_secure\": {\"return_url\": \"https://shop.example/\", \"timeout_s\": %d}".formatted(timeoutS));
+    }
+
+    private String challenge(String order) {
+        return shop.call("PUT", "/v1/checkouts/c?wait=2", order).body().at("/action/url").asString();
+    }
+
+    private void pass(String page) {
+        shop.world.gateway().control("POST", URI.create(page).getPath() + "/pass", "");
     }
 
     private String statusAfterALostTimeout(boolean isPassed) {
-        String order = OTHER_CARD.replace(
-                "\"tok_other\"",
-                "\"tok_3ds\", \"three_d_secure\": {\"return_url\": \"https://shop.example/\", \"timeout_s\": 5}");
         shop.backUp();
         shop.refuse("/v1/voids", 502);
-        String page = shop.call("PUT", "/v1/checkouts/c?wait=2", order)
-                .body()
-                .at("/action/url")
-                .asString();
+        String page = challenge(challenged(5));
         shop.world.time().passMs(10_000);
         if (isPassed) {
-            shop.world.gateway().control("POST", URI.create(page).getPath() + "/pass", "");
+            pass(page);
         }
         shop.restoreAndPromote();
-        shop.call("PUT", "/v1/checkouts/c", order);
+        shop.call("PUT", "/v1/checkouts/c", challenged(5));
         shop.steps.resumeSales("{}");
         shop.world.time().passMs(1500);
         return statusOf(shop);
