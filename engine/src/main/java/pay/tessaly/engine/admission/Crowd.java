@@ -13,15 +13,6 @@ public final class Crowd {
     /** Reads may take twice that, since the rate varies. A larger crowd was admitted before the limit showed. */
     private static final double MAX_READ_SHARE = 0.5;
 
-    /** A crowd counts as growing for a while after it passes its recent peak by a twentieth. All nodes' then grow at once. */
-    private static final double GROWTH = 1.05;
-
-    private static final long GROWING_FOR_MS = 10_000;
-
-    private final DecayingRate peakCalls = new DecayingRate(600_000);
-    private long grewMs;
-    private long askedMs;
-
     final AtomicLong shoppers = new AtomicLong();
     final AtomicLong calls = new AtomicLong();
 
@@ -59,17 +50,6 @@ public final class Crowd {
 
     public boolean isEmpty() {
         return shoppers.get() == 0;
-    }
-
-    /** Only under its budget's lock. */
-    boolean isGrowing(long nowMs) {
-        peakCalls.pass(Math.max(0, nowMs - askedMs));
-        askedMs = nowMs;
-        if (calls.doubleValue() > GROWTH * peakCalls.count()) {
-            peakCalls.add(calls.doubleValue() - peakCalls.count());
-            grewMs = nowMs;
-        }
-        return nowMs - grewMs < GROWING_FOR_MS;
     }
 
     static int callsOf(int captures) {

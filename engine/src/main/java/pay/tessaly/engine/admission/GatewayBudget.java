@@ -43,9 +43,6 @@ public final class GatewayBudget {
     /** The most of a declared rate that goes to requests which belong to no payment. Of a tiny one they get half while no payment waits, since proofs need one a second. */
     private static final double ASIDE_SHARE = 0.2;
 
-    /** A limit takes seconds to learn, in which a crowd grows on. */
-    private static final double TRIAL_LEAD = 1.5;
-
     private static final long DRAIN_MS = 5;
 
     /** A node that needs an owner, and has heard of none for this long, becomes it. */
@@ -64,7 +61,7 @@ public final class GatewayBudget {
             .map(work -> new TokenBucket(work == Work.CHECKOUT ? 1 : BURST_S))
             .toList();
     private final TokenBucket runTokens = new TokenBucket(1);
-    private final TokenBucket trialTokens = new TokenBucket(0.25);
+    private final CrowdTrial trial = new CrowdTrial();
     private final DecayingRate grantedToRuns = new DecayingRate(1000);
     private Lease lease;
     private CallCounts unreported = new CallCounts();
@@ -89,8 +86,6 @@ public final class GatewayBudget {
         this.declared = declared;
         this.findOwner = findOwner;
         updatedMs = nowMs;
-        trialTokens.setRate(0);
-        trialTokens.take(1);
         lease = declared.get();
         adopt(lease);
     }
@@ -263,7 +258,7 @@ public final class GatewayBudget {
             updatedMs = nowMs;
             backlog.pass(elapsedMs);
             tokens.refill(elapsedMs);
-            trialTokens.refill(elapsedMs);
+            trial.pass(elapsedMs);
             laneTokens.forEach(each -> each.refill(elapsedMs));
             shareTokens.forEach(each -> each.refill(elapsedMs));
             if (nowMs - RateController.LIFT_MS > heardMs && !lease.equals(declared.get())) {
@@ -457,14 +452,14 @@ public final class GatewayBudget {
                 && (lane.isTransfer() || !lease.whole().isOn());
     }
 
-    /** Without a limit, a crowd is bounded by the rate at the last burst of refusals, and by that at which its trial was refused. */
+    /** Without a limit, a crowd is bounded by the rate at the last burst of refusals, and by that at which its trial was refused or queued. */
     private double capacityPerS(Work work) {
-        return work == Work.SHOPPER && !lease.whole().isOn()
-                ? Math.min(
-                        lease.of(Priority.SHOPPER_READ).capacityPerS(),
-                        lease.of(Priority.POLL).perS()
-                                + lease.total().sum(Count.WANTED_PER_MINUTE, Priority.OPERATIONS) / 60.0)
-                : capacityPerS();
+        if (work != Work.SHOPPER || lease.whole().isOn()) {
+            return capacityPerS();
+        }
+        double refusedAt = lease.of(Priority.POLL).perS() + lease.total().sum(Count.WANTED_PER_MINUTE, Priority.OPERATIONS) / 60.0;
+        double queuedAt = trial.mostCalls(updatedMs) * peers(work.lane) / work.patienceS;
+        return Math.min(lease.of(Priority.SHOPPER_READ).capacityPerS(), Math.min(refusedAt, queuedAt));
     }
 
     private double capacityPerS() {
@@ -476,19 +471,24 @@ public final class GatewayBudget {
         return isSlow(lane) ? lease.total().oldestMs(lane) : Long.MIN_VALUE;
     }
 
-    /**
-     * How many needless reads to make now. Shoppers can gather far below a limit that their captures will meet. So while a crowd grows,
-     * the gateway is asked at the pace that the crowd would need, and any limit shows while shoppers can still be refused.
-     */
+    /** How many reads of the {@link CrowdTrial} to make now. The end of each must be told. */
     public synchronized int takeTrialReads(long nowMs) {
         advance(nowMs);
-        double neededPerS = TRIAL_LEAD * crowd.calls.doubleValue() / Work.SHOPPER.patienceS;
-        boolean isNeedless =
-                backlog.hasOverdueCalls() || mustQueue(Priority.POLL) || neededPerS <= Math.max(1, backlog.peakPerS());
-        trialTokens.setRate(isNeedless || !crowd.isGrowing(nowMs) ? 0 : neededPerS);
-        int reads = (int) trialTokens.available();
-        trialTokens.take(reads);
-        return reads;
+        boolean isNeedless = backlog.hasOverdueCalls() || mustQueue(Priority.POLL);
+        return trial.takeReads(crowd.calls.doubleValue(), isNeedless ? Double.POSITIVE_INFINITY : backlog.peakPerS(), nowMs);
+    }
+
+    public synchronized void trialReadEnded(boolean isAnswered, long askedMs, long nowMs) {
+        advance(nowMs);
+        if (!isAnswered) {
+            trial.lost(nowMs);
+        } else if (trial.answered(nowMs - askedMs, crowd.calls.doubleValue(), nowMs)) {
+            adopt(lease);
+        }
+    }
+
+    public synchronized void trialReadsUnsent(int reads) {
+        trial.unsent(reads);
     }
 
     public Crowd crowd() {

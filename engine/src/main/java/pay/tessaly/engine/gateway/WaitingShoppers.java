@@ -328,13 +328,13 @@ public final class WaitingShoppers {
         });
     }
 
-    private boolean readInVain(String id, Runnable then) {
+    private boolean readInVain(String id, Consumer<Boolean> then) {
         Wait wait = dispatcher.mayCall() && !mustWait.test(id) ? waitOf(id) : null;
         if (wait != null) {
             long askedMs = dispatcher.loop().nowMs();
             gateway().read(wait.call, wait.challenge.operation(), answer -> {
                 scheduler.observeUnqueued(answer, askedMs);
-                then.run();
+                then.accept(answer != GatewayResult.Nothing.NO_ANSWER);
             });
         }
         return wait != null;

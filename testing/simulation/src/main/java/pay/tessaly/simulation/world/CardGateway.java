@@ -49,6 +49,8 @@ public final class CardGateway implements Surroundings {
     private Function<Request, @Nullable Response> interceptor = _ -> null;
     private BiFunction<Request, Response, Response> rewriter = (_, answer) -> answer;
     private long interceptedDelayMs;
+    private long turnUs;
+    private long nextTurnUs;
     private long dateErrorMs;
     private boolean showsClosing;
     private String key = KEY;
@@ -68,7 +70,10 @@ public final class CardGateway implements Surroundings {
         handler = (sent, respond) -> {
             Request request = underFirstKey(sent);
             Response instead = interceptor.apply(request);
-            if (instead == null) {
+            if (instead == null && turnUs > 0 && request.target().matches("/v1/(?!settlements).*")) {
+                nextTurnUs = Math.max(time.nowUs(), nextTurnUs + turnUs);
+                time.afterUs(nextTurnUs - time.nowUs(), () -> rules.handle(request, respond));
+            } else if (instead == null) {
                 rules.handle(request, respond);
             } else if (interceptedDelayMs > 0) {
                 time.afterMs(interceptedDelayMs, () -> respond.accept(instead));
@@ -147,6 +152,11 @@ public final class CardGateway implements Surroundings {
 
     private static boolean isClosingTrial(Request request) {
         return request.target().equals(HttpGateway.CLOSE_PATH) && new String(request.body(), UTF_8).contains(":a:::1");
+    }
+
+    /** From now on it takes so many calls a second, and lets the rest wait their turn. */
+    public void queueBeyond(int perS) {
+        turnUs = 1_000_000 / perS;
     }
 
     public void delayIntercepted(long delayMs) {

@@ -109,6 +109,27 @@ class ShopperDeadlinesTest extends ShopWorld {
     @CsvSource({"20, 200, 6", "100, 50, 10", "100, 200, 30"})
     void aCrowdThatGathersBelowTheLimitEndsInTime(int perS, int everyMs, int legs) {
         front.limit(perS);
+        expectASlowCrowdToEndInTime(perS, everyMs, legs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 200, 6", "50, 100, 4", "100, 50, 10", "100, 200, 30"})
+    void alsoAtAGatewayThatQueuesWithoutRefusing(int perS, int everyMs, int legs) {
+        world.gateway().queueBeyond(perS);
+        expectASlowCrowdToEndInTime(perS, everyMs, legs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 2000", "1500, 4000"})
+    void unevenAnswersPassForNoQueue(int p50, int p99) {
+        world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": %d, \"p99\": %d}}".formatted(p50, p99)));
+        List<Reply> waiting = offerShoppers(1200, 50, 10);
+        time.passMs(90_000);
+
+        assertThat(waiting.size()).isEqualTo(1200);
+    }
+
+    private void expectASlowCrowdToEndInTime(int perS, int everyMs, int legs) {
         List<Reply> waiting = offerShoppers(60_000 / everyMs, everyMs, legs);
         time.passMs(62_000);
         assertThat(waiting).hasSizeGreaterThan(15 * perS / (1 + legs));
