@@ -246,7 +246,12 @@ public final class Exchange {
         commit(shard, command, changedNothing, () -> {}, then);
     }
 
-    private void commit(int shard, Encodable command, Predicate<Answer.Ok> changedNothing, Runnable ifPutOff, Consumer<Answer> then) {
+    private void commit(
+            int shard,
+            Encodable command,
+            Predicate<Answer.Ok> changedNothing,
+            Runnable ifPutOff,
+            Consumer<Answer> then) {
         effects++;
         reactor.router()
                 .write(

@@ -167,7 +167,8 @@ class BackupIT {
         });
         Files.write(folder.resolve("holds.txt"), lines);
         assertThat(tpay(1, "recover", "--finish", "--holds=missing.txt", url)).contains("must be a readable file");
-        assertThat(tpay(0, "recover", "--finish", "--holds=holds.txt", url)).contains("no longer searched first. 1 authorizations");
+        assertThat(tpay(0, "recover", "--finish", "--holds=holds.txt", url))
+                .contains("no longer searched first. 1 authorizations");
         assertThat(voidedHolds(gateway)).containsExactly("listed");
         assertThat(tpay(0, "recover", "--finish", url)).contains("finished already. 1 authorizations");
         assertThat(voidedHolds(gateway)).containsExactlyInAnyOrder("listed", "unlisted");

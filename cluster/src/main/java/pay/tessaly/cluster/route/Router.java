@@ -108,7 +108,8 @@ public final class Router {
     }
 
     /** @param ifPutOff runs once if the shard has the call {@link Answer.NotYet wait}, so that its time says nothing of the shard's load */
-    public void write(int shard, Encodable command, Predicate<Answer.Ok> turnedDown, Runnable ifPutOff, Consumer<Answer> reply) {
+    public void write(
+            int shard, Encodable command, Predicate<Answer.Ok> turnedDown, Runnable ifPutOff, Consumer<Answer> reply) {
         Call call = start(Message.Type.WRITE, shard, command, 0, reply);
         call.turnedDown = turnedDown;
         call.ifPutOff = ifPutOff;

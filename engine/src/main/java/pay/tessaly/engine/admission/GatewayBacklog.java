@@ -42,8 +42,7 @@ final class GatewayBacklog {
     }
 
     void pass(long elapsedMs) {
-        List.of(reserved, settled, sent)
-                .forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
+        List.of(reserved, settled, sent).forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
         peakSettled.pass(hasOverdueCalls() ? 0 : elapsedMs);
     }
@@ -80,7 +79,8 @@ final class GatewayBacklog {
 
     /** How many calls are to come from those of this lane that are reserved or held, and from {@code more} of them. */
     double calls(Priority lane, long more) {
-        return (reserved.get(lane.ordinal()).count() + held[lane.ordinal()] + more) * (lane == Priority.AUTHORIZATION ? callsPerCheckout : 1);
+        return (reserved.get(lane.ordinal()).count() + held[lane.ordinal()] + more)
+                * (lane == Priority.AUTHORIZATION ? callsPerCheckout : 1);
     }
 
     double owed(Priority lane) {

@@ -287,9 +287,7 @@ public final class GatewayBudget {
             if (work == Work.SHOPPER) {
                 double room = capacityPerS(work) * Math.min(work.patienceS, 2 * allowedS)
                         - inCluster(Count.SHOPPERS_CALLS, work.lane);
-                return room > 0 || takeShare(work, calls)
-                        ? null
-                        : Shortage.CROWD;
+                return room > 0 || takeShare(work, calls) ? null : Shortage.CROWD;
             }
             Room room = room(work, allowedS);
             if (room.calls <= 0) {
@@ -323,9 +321,10 @@ public final class GatewayBudget {
     public synchronized boolean takesOver(int calls, long nowMs) {
         advance(nowMs);
         double allowedS = DEADLINE_SHARE * FINAL_WITHIN_MS / 1000;
-        boolean hasRoom =
-                Math.min(room(Work.CHECKOUT, allowedS).calls, backlog.roomAtPace(Priority.AUTHORIZATION, allowedS / 2, firstCalls(Work.CHECKOUT)))
-                        > 0;
+        boolean hasRoom = Math.min(
+                        room(Work.CHECKOUT, allowedS).calls,
+                        backlog.roomAtPace(Priority.AUTHORIZATION, allowedS / 2, firstCalls(Work.CHECKOUT)))
+                > 0;
         if (hasRoom) {
             backlog.reserve(Priority.AUTHORIZATION, calls);
         }
@@ -457,7 +456,8 @@ public final class GatewayBudget {
         if (work != Work.SHOPPER || lease.whole().isOn()) {
             return capacityPerS();
         }
-        double refusedAt = lease.of(Priority.POLL).perS() + lease.total().sum(Count.WANTED_PER_MINUTE, Priority.OPERATIONS) / 60.0;
+        double refusedAt =
+                lease.of(Priority.POLL).perS() + lease.total().sum(Count.WANTED_PER_MINUTE, Priority.OPERATIONS) / 60.0;
         double queuedAt = trial.mostCalls(updatedMs) * peers(work.lane) / work.patienceS;
         return Math.min(lease.of(Priority.SHOPPER_READ).capacityPerS(), Math.min(refusedAt, queuedAt));
     }
@@ -475,7 +475,8 @@ public final class GatewayBudget {
     public synchronized int takeTrialReads(long nowMs) {
         advance(nowMs);
         boolean isNeedless = backlog.hasOverdueCalls() || mustQueue(Priority.POLL);
-        return trial.takeReads(crowd.calls.doubleValue(), isNeedless ? Double.POSITIVE_INFINITY : backlog.peakPerS(), nowMs);
+        return trial.takeReads(
+                crowd.calls.doubleValue(), isNeedless ? Double.POSITIVE_INFINITY : backlog.peakPerS(), nowMs);
     }
 
     public synchronized void trialReadEnded(boolean isAnswered, long askedMs, long nowMs) {

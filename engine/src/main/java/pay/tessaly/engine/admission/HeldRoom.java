@@ -1,8 +1,8 @@
 package pay.tessaly.engine.admission;
 
 import java.util.ArrayDeque;
-import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.statemachine.Leader;
 
 /**
  * The room at gateways that one leader's admitted commands hold. Each gives its room back once it has committed, however long that takes.

@@ -1,11 +1,11 @@
 package pay.tessaly.engine.admission;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -95,9 +95,7 @@ public final class ShardAdmission {
         Shortage crowded = order.threeDSecure() == null
                 ? null
                 : gateway.admit(Work.SHOPPER, Crowd.callsOf(captures), timeoutMs, loop.nowMs());
-        return crowded != null
-                ? refusal(crowded)
-                : admit(true, gateway, Work.CHECKOUT, 1 + captures, timeoutMs);
+        return crowded != null ? refusal(crowded) : admit(true, gateway, Work.CHECKOUT, 1 + captures, timeoutMs);
     }
 
     /** The capture of a hold. Its goods may be shipped, so it must never time out in our own queue. */
@@ -118,7 +116,8 @@ public final class ShardAdmission {
         boolean swellsCrowd = hold.order().threeDSecure() != null
                 && hold.phase() == Checkout.Phase.AUTHORIZING
                 && Crowd.callsOf(Crowd.capturesOf(hold) + legs) > Crowd.callsOf(0);
-        Shortage crowded = swellsCrowd ? gateway.admit(Work.SHOPPER, Crowd.callsOf(legs), timeoutMs, loop.nowMs()) : null;
+        Shortage crowded =
+                swellsCrowd ? gateway.admit(Work.SHOPPER, Crowd.callsOf(legs), timeoutMs, loop.nowMs()) : null;
         return crowded != null ? refusal(crowded) : admit(false, gateway, Work.CAPTURE, legs, timeoutMs);
     }
 

@@ -1,8 +1,8 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.GatewayBudget;
@@ -50,8 +50,8 @@ final class PaceTrial {
             }
         }
         if (due > 0) {
- budget.trialReadsUnsent(due);
- }
+            budget.trialReadsUnsent(due);
+        }
         if (budget.crowd().isEmpty()) {
             checkouts.clear();
         } else if (!checkouts.isEmpty()) {

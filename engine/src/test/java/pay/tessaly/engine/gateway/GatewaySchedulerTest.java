@@ -1,6 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import pay.tessaly.engine.admission.Shortage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import pay.tessaly.engine.SteppedLoop;
 import pay.tessaly.engine.admission.GatewayBudget;
 import pay.tessaly.engine.admission.Lease;
 import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.admission.Shortage;
 import pay.tessaly.engine.admission.Work;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.http.Headers;

@@ -71,7 +71,7 @@ final class CheckoutForm {
                         | (checkout.mayLookWanted ? MAY_LOOK_WANTED : 0)
                         | (checkout.resent ? RESENT : 0)
                         | (checkout.vouchedFor ? VOUCHED_FOR : 0)
- | (checkout.lostItsWait ? LOST_ITS_WAIT : 0)
+                        | (checkout.lostItsWait ? LOST_ITS_WAIT : 0)
                         | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
                         | (steps.voidNamesLegs ? VOID_NAMES_LEGS : 0)
                         | (deadlineMoved ? DEADLINE_MOVED : 0)
@@ -124,7 +124,7 @@ final class CheckoutForm {
         checkout.mayLookWanted = (flags & MAY_LOOK_WANTED) != 0;
         checkout.resent = (flags & RESENT) != 0;
         checkout.vouchedFor = (flags & VOUCHED_FOR) != 0;
- checkout.lostItsWait = (flags & LOST_ITS_WAIT) != 0;
+        checkout.lostItsWait = (flags & LOST_ITS_WAIT) != 0;
         steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
         steps.holdLacksTerms = (flags & HOLD_LACKS_TERMS) != 0;
         steps.voidNamesLegs = (flags & VOID_NAMES_LEGS) != 0;

@@ -68,7 +68,9 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
 
     private boolean isChargedAtItsPass() {
         PerLeg asked = checkout.perLeg();
-        return asked == null ? !checkout.awaitsCaptureRequest() : legs().anyMatch(leg -> asked.state(leg) == PerLeg.State.CAPTURING);
+        return asked == null
+                ? !checkout.awaitsCaptureRequest()
+                : legs().anyMatch(leg -> asked.state(leg) == PerLeg.State.CAPTURING);
     }
 
     private boolean hasLegsThatEndAlone(@Nullable Trace voiding) {

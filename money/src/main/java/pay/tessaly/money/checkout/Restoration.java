@@ -147,7 +147,9 @@ public final class Restoration implements Encodable {
             if (shard.find(id) instanceof Checkout checkout && !checkout.isFinal()) {
                 checkout.resent = false;
                 checkout.vouchedFor = false;
-                if (checkout.phase == Checkout.Phase.AUTHORIZING && checkout.awaitsCaptureRequest() && context.level().atLeast(FeatureLevel.V0_6)) {
+                if (checkout.phase == Checkout.Phase.AUTHORIZING
+                        && checkout.awaitsCaptureRequest()
+                        && context.level().atLeast(FeatureLevel.V0_6)) {
                     checkout.lostItsWait = true;
                     checkout.hasReleasedForm = false;
                 }

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.admission;
 
-import pay.tessaly.gatewaysimulator.model.Weather;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -235,7 +235,8 @@ class StuckPaymentsTest extends ShopWorld {
     void requestsThatOpenNoCallHoldNoRoom() {
         List<Reply> replies = new ArrayList<>();
         for (int i = 0; i < 300; i++) {
-            world.client().call("PUT", "/v1/sellers/s/payouts/p" + i, "{\"currency\": \"USD\", \"amount\": 5}", replies::add);
+            world.client()
+                    .call("PUT", "/v1/sellers/s/payouts/p" + i, "{\"currency\": \"USD\", \"amount\": 5}", replies::add);
             time.passMs(7);
         }
         time.passMs(5000);

@@ -397,11 +397,15 @@ class UntracedTest {
     private static String challenged(int timeoutS) {
         return OTHER_CARD.replace(
                 "\"tok_other\"",
-                "\"tok_3ds\", \"three_d_secure\": {\"return_url\": \"https://shop.example/\", \"timeout_s\": %d}".formatted(timeoutS));
+                "\"tok_3ds\", \"three_d_secure\": {\"return_url\": \"https://shop.example/\", \"timeout_s\": %d}"
+                        .formatted(timeoutS));
     }
 
     private String challenge(String order) {
-        return shop.call("PUT", "/v1/checkouts/c?wait=2", order).body().at("/action/url").asString();
+        return shop.call("PUT", "/v1/checkouts/c?wait=2", order)
+                .body()
+                .at("/action/url")
+                .asString();
     }
 
     private void pass(String page) {
