@@ -18,6 +18,9 @@ final class GatewayBacklog {
     /** A few calls that are stuck are no outage. */
     private static final int STRAY_OVERDUE_CALLS = 16;
 
+    /** A limit refuses a call within this time. */
+    private static final long YOUNG_MS = 2000;
+
     private static final int AVERAGE_OVER_CALLS = 50;
 
     private final CallCounts totals = new CallCounts();
@@ -28,6 +31,8 @@ final class GatewayBacklog {
     /** Those of the commands in a {@link HeldRoom}. */
     private final long[] held = new long[Priority.ALL.size()];
 
+    private final List<RecentCount> young = countOfEach();
+    private final List<RecentCount> taken = countOfEach();
     private final List<DecayingRate> settled = rateOfEach(1000);
     private final List<DecayingRate> sent = rateOfEach(1000);
     private final DecayingRate peakSettled = new DecayingRate(100_000);
@@ -41,7 +46,12 @@ final class GatewayBacklog {
         return Priority.ALL.stream().map(_ -> new DecayingRate(windowMs)).toList();
     }
 
+    private static List<RecentCount> countOfEach() {
+        return Priority.ALL.stream().map(_ -> new RecentCount(YOUNG_MS)).toList();
+    }
+
     void pass(long elapsedMs) {
+        List.of(young, taken).forEach(counts -> counts.forEach(each -> each.pass(elapsedMs)));
         List.of(reserved, settled, sent).forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
         peakSettled.pass(hasOverdueCalls() ? 0 : elapsedMs);
@@ -52,6 +62,8 @@ final class GatewayBacklog {
         double settledPerS = 0;
         for (Priority each : Priority.ALL) {
             reserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
+            young.get(each.ordinal()).add(counts.get(Count.OPENED, each));
+            taken.get(each.ordinal()).add(counts.get(Count.SETTLED, each));
             settled.get(each.ordinal()).add((double) counts.get(Count.SETTLED, each));
             sent.get(each.ordinal()).add((double) counts.get(Count.SENT, each));
             settledPerS += settled.get(each.ordinal()).perS();
@@ -126,6 +138,15 @@ final class GatewayBacklog {
             room -= each == lane || isOut(Priority.AUTHORIZATION) ? owed(each) : calls(each, totals.get(ACTIVE, each));
         }
         return room;
+    }
+
+    /** The lane's active calls that are too old to be waiting for a limit to show. */
+    long oldCalls(Priority lane) {
+        return Math.max(0, totals.get(ACTIVE, lane) - young.get(lane.ordinal()).count());
+    }
+
+    boolean takesNothing(Priority lane) {
+        return taken.get(lane.ordinal()).count() == 0;
     }
 
     /**

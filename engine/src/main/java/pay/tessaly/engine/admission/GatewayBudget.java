@@ -398,11 +398,16 @@ public final class GatewayBudget {
                 : backlog.roomAtPace(work.lane, waitS + yieldsS, firstCalls(work));
     }
 
-    /** Background work asks for little at a time anyway. A limit that a transfer's lane has just learned may still be far too high. */
+    /**
+     * Background work asks for little at a time anyway. A limit that a transfer's lane has just learned may still be far too high, so it
+     * answers only for the old calls. So does the rule for outages while the lane takes nothing.
+     */
     private double firstCalls(Work work) {
-        boolean isPaceKnown = declared.get().of(work.lane).isOn()
-                || (work.lane.isOfSale() && lease.whole().isOn());
-        return isPaceKnown || !work.holdsRoom() ? Double.POSITIVE_INFINITY : FIRST_CALLS / lease.nodes();
+        Priority lane = work.lane;
+        if (!work.holdsRoom() || declared.get().of(lane).isOn() || (lane.isOfSale() && lease.whole().isOn())) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return FIRST_CALLS / lease.nodes() + (isSlow(lane) || backlog.takesNothing(lane) ? backlog.oldCalls(lane) : 0);
     }
 
     /** Captures that were taken before the limit was known delay checkouts, but don't keep them out. */

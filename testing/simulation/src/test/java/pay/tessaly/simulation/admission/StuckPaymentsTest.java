@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.admission;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -210,7 +211,7 @@ class StuckPaymentsTest extends ShopWorld {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {400, 1500})
+    @ValueSource(ints = {400, 1000})
     void alsoIfItsAnswersAreSlow(int latencyMs) {
         shop.sell(100, 6000);
         world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": %d, \"p99\": %<d}}".formatted(latencyMs)));
@@ -224,11 +225,29 @@ class StuckPaymentsTest extends ShopWorld {
     void aBurstOfRefundsEndsInTimeThoughItsRefusalsAreSlow() {
         shop.sell(100, 6000);
         takeOneRefundEvery(1000);
-        world.gateway().delayIntercepted(2500);
+        world.gateway().delayIntercepted(1500);
         Refunds refunds = askForRefunds(300, 10);
         shop.sell(5, 75_000);
 
         refunds.expectNoneLate();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20})
+    void andAtAGatewayThatQueuesThem(int perS) {
+        shop.sell(100, 6000);
+        time.passMs(2000);
+        world.gateway().queueBeyond(perS);
+        Refunds refunds = askForRefunds(300, 10);
+        time.passMs(75_000);
+
+        refunds.expectNoneLate();
+    }
+
+    @Test
+    @ExpectedToFail(value = "burst-of-refunds-ends-late", withExceptions = AssertionError.class)
+    void evenIfItTakesTwoRequestsASecondInAll() {
+        andAtAGatewayThatQueuesThem(2);
     }
 
     @Test

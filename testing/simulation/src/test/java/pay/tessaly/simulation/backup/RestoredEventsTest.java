@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.backup;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -90,20 +91,18 @@ class RestoredEventsTest {
 
     /** Its shop may have heard of the success and not of the failure. */
     @ParameterizedTest
-    @CsvSource({"V0_5, false", "V0_5, true", "V0_6, false", "V0_6, true"})
-    void aRefundThatNobodySendsAgainIsReturnedAsSoonAsItIsGivenUp(FeatureLevel level, boolean leaderCrashes) {
-        Shop shop = new Shop(level);
+    @ValueSource(booleans = {false, true})
+    void aRefundThatNobodySendsAgainIsReturnedAtTheFinish(boolean leaderCrashes) {
+        Shop shop = new Shop();
         lose(shop, OperationType.REFUND, true);
         shop.steps.await("can_resume");
         if (leaderCrashes) {
             Restarts.ofLeader(shop.world, ShardKinds.CHECKOUT, "c");
         }
         shop.steps.resume("{}");
-        if (level.atLeast(FeatureLevel.V0_6)) {
-            shop.world.time().passMs(leaderCrashes ? 0 : 60_000);
-            assertThat(story(shop)).as("while its request may yet come").hasSize(1);
-            shop.call("DELETE", "/v1/restore", "");
-        }
+        shop.world.time().passMs(leaderCrashes ? 0 : 60_000);
+        assertThat(story(shop)).as("while its request may yet come").hasSize(1);
+        shop.call("DELETE", "/v1/restore", "");
         shop.world.time().passMs(5000);
 
         assertThat(story(shop))
@@ -112,9 +111,9 @@ class RestoredEventsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"V0_5, false", "V0_5, true", "V0_6, false", "V0_6, true"})
-    void aSplitBeforeTheResumeLeavesEachOneEvent(FeatureLevel level, boolean areSentAgain) {
-        assertThat(eventsAfterSplit(level, areSentAgain))
+    @ValueSource(booleans = {false, true})
+    void aSplitBeforeTheResumeLeavesEachOneEvent(boolean areSentAgain) {
+        assertThat(eventsAfterSplit(areSentAgain))
                 .map(event -> event.path("type").asString())
                 .filteredOn("capture.failed"::equals)
                 .hasSize(SPLIT_SALES);
@@ -122,7 +121,7 @@ class RestoredEventsTest {
 
     @Test
     void whichComesAfterItsSale() {
-        List<JsonNode> events = eventsAfterSplit(FeatureLevel.LATEST, true);
+        List<JsonNode> events = eventsAfterSplit(true);
 
         for (int sale = 0; sale < SPLIT_SALES; sale++) {
             String id = "c" + sale;
@@ -135,8 +134,8 @@ class RestoredEventsTest {
         }
     }
 
-    private static List<JsonNode> eventsAfterSplit(FeatureLevel level, boolean areSentAgain) {
-        Shop shop = new Shop(level);
+    private static List<JsonNode> eventsAfterSplit(boolean areSentAgain) {
+        Shop shop = new Shop();
         shop.backUp();
         for (int sale = 0; sale < SPLIT_SALES; sale++) {
             shop.sell("c" + sale, "a");
@@ -152,7 +151,7 @@ class RestoredEventsTest {
             shop.order("c" + sale, "", "a");
         }
         shop.steps.resume("{}");
-        if (!areSentAgain && level.atLeast(FeatureLevel.V0_6)) {
+        if (!areSentAgain) {
             shop.call("DELETE", "/v1/restore", "");
         }
         shop.world.time().passMs(20_000);
