@@ -11,10 +11,10 @@
 **Cost.** After an overload in which most refunds or payouts were refused, a node may allow only six open ones for up to 30 s.
 
 **A burst before any answer.** A node accepted 225 refunds from a gateway that had shown no limit, and at one a second 140 of 200 ended late. Now the cluster opens 33 calls of a kind until that kind has shown a pace, and
-each success makes room for about seven more. That holds for payouts, cancels and captures too. The small window alone took 13 of 200 refunds at a healthy gateway. So the asked node keeps the unsaved request for up to a second, and asks again: all 200 are then taken.
+each success makes room for about seven more. That holds for payouts, cancels and captures too. The small window alone took 13 of 200 refunds at a healthy gateway. So the asked node keeps the unsaved request for up to 2.5 s, and asks again: all 200 are then taken.
 
-A gateway that took 1.5 s then had single refunds refused. So while a kind meets no refusals, a call holds its place for [about as long](burst-of-refunds-outruns-the-first-36.md).
-The cost is refusals where dozens come at once, at a gateway whose answers take over half a second. A service that takes fewer than 33 calls in a minute can still make the first ones late: nothing shows that before a call has been accepted.
+How places are counted has [a history of its own](burst-of-refunds-outruns-the-first-36.md).
+The cost is refusals where hundreds come at once, at a gateway whose answers take over a second. A service that takes fewer than 33 calls in a minute can still make the first ones late: nothing shows that before a call has been accepted.
 
 **With a declared `refund_rate` or `rate`,** the [budget](../gateway-budget.md) accepts only what can end in time, from the first refund on.
 

@@ -6,9 +6,18 @@
 
 **Cause.** A refund held its place for 100 ms before its commit, and 200 ms after. Both faded before the first refusal was counted, and the waiting requests took the room.
 
-**Fix.** They fade in 500 and 1,500 ms, of which the first went back to 200 when payouts beyond a balance got 429 after a failover. That alone still took 123: the first limit that is learned counts on 50 calls a second, and it lifted the window. Now only a declared rate does.
-Counting all open calls under a learned limit let stuck refunds keep others out, so there only the young ones count. One busy run then took 63, so the window is 33, and fades in 2,000 ms.
+**What failed.** Longer fades. At 500 and 1,500 ms it still took 123: the first limit that is learned counts on 50 calls a second, and it lifted the window. Now only a declared rate does. One busy run then took 63, so the window became 33.
+But 500 ms had payouts beyond a balance, which open no call, refused after a failover, and it went back to 200. No time is right for both, since a fade guesses at what the leader knows.
+The window was also a second slow start beside the first, with counts of its own, and both the API and the router sat it out by matching its text.
 
-**Cost.** A node that has shown no pace takes about 55 requests a second that open no call, such as payouts beyond a balance.
+**Fix.** There is one slow start, and its counts are exact.
 
-**Test.** `GatewayBudgetTest.theFirstLimitThatIsLearnedLiftsNoWindow`, and `StuckPaymentsTest.aBurstOfRefundsEndsInTimeThoughCommitsAreSlow`, which passed before too.
+- A command holds its place until it has committed (`HeldRoom`), and its open calls from then on.
+- A call over 2 s old gives its place up only if its lane has a learned limit or takes nothing, since other rules bound those. Without that exception, stuck refunds kept others out and an outage took only a third of its backlog.
+- The leader answers `NotYet`, and the router alone asks again, for 2.5 s. The wait was a second, with four tries, and a cold gateway's first answers outlasted it: 56 of 100 full refunds were once refused.
+
+"Takes nothing" first meant "answers nothing". A new leader's look-ups are answered even in an outage of refunds, so it now means that no call settles.
+
+**Cost.** A refusal can take 2.5 s. Until an upgrade has ended it comes at once, with no wait. A gateway that takes over 2 s to refuse gets a second window.
+
+**Tests.** `GatewayBudgetTest.theFirstLimitThatIsLearnedLiftsNoWindow`. In `StuckPaymentsTest`: `aBurstOfRefundsEndsInTimeThoughItsRefusalsAreSlow`, `alsoIfItsAnswersAreSlow` and `requestsThatOpenNoCallHoldNoRoom`.

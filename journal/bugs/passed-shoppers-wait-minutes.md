@@ -1,6 +1,6 @@
 # passed-shoppers-wait-minutes
 
-**Fixed, unless the gateway's rate falls while the shoppers wait, or it [queues without refusing](trial-reads-swamp-a-queueing-gateway.md).** **Found by** a model-run test of the sagas.
+**Fixed, unless the gateway's rate falls while the shoppers wait.** **Found by** a model-run test of the sagas.
 
 **How it showed.** At a gateway of 200 calls a second, a sale's shoppers were all challenged and passed 40 s later. Their captures then took minutes.
 
@@ -30,7 +30,7 @@ So `PaceTrial` makes it show more: while a crowd grows, its challenges are read 
 | It runs ahead of the crowd by half | 0 | 0 |
 
 Short trials at each doubling would cost fewer reads, but the nodes' trials wouldn't coincide, and the limit is on their sum. The cost is up to one read a second for every 20 calls that a growing crowd will need, unless the node has lately
-settled as many. A gateway that limits only reads now bounds the crowd too. A declared rate ends both.
+settled as many. A gateway that limits only reads now bounds the crowd too. A declared rate ends both. A gateway that queues in place of refusing [shows its limit by delay](trial-reads-swamp-a-queueing-gateway.md).
 
 **No fix exists for a rate that falls.** 1,000 unreported passes need a read and a capture each, and the gateway then takes 20 calls a second: 100 s. Voids would need as many calls. Until that moment it has answered just as an unlimited one would,
 and any rate may fall to nothing, so only refusing every shopper would do.

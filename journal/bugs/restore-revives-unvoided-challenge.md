@@ -8,6 +8,16 @@
 
 **Fix.** Such an order is undone if its challenge is still open. Its shopper may have had time left, and must order again. [Hiding the timeout](restore-completes-unvoided-cancel.md) would have shown a challenge that can no longer be passed.
 
-**It stays open** for a manual order whose shopper passes late, but before the order is sent again. That comes back `authorized`, and is charged only if its shop captures it. The deadline in the authorization's metadata would tell, where the adapter dates passes. That wasn't built.
+**A manual order whose shopper had passed late** still came back `authorized`, and its shop could capture it. Looking for its kind showed two more: a manual order that was canceled before its authorization answered,
+and a challenge in the backup that was canceled and then passed. The last was charged with no call from the shop. All three had been shown as `compensating` before any void.
 
-**Test.** `UntracedTest.aChallengeThatTimedOutWithoutAVoidIsNotRevived`. `norIsAManualOneThatWasPassedSince` is expected to fail.
+Now a manual checkout that the backup doesn't have as authorized needs its shop's confirmation, as one of several legs does. A challenge whose pass would bring a capture by itself is undone, like any order whose captures were due and never made.
+
+| Also considered | Why not |
+| --- | --- |
+| Undo the manual one too | The gateway has the same record if its shopper passed in time. Every such hold since the backup would be voided, though its goods may have shipped |
+| Put the deadline in the authorization's metadata | It counts from the gateway's answer, so the request can't have it. Not every adapter dates a pass, and a cancel has no deadline |
+
+**Cost.** One more call for each such hold, which reads `authorized` until its shop decides. A shopper who was at the bank's page during the backup and the restore must order again.
+
+**Tests.** In `UntracedTest`: `aChallengeThatTimedOutWithoutAVoidIsNotRevived`, `norIsAManualOneThatWasPassedSinceCaptured`, `norOneThatWasCanceledBeforeItsAuthorizationAnswered` and `aChallengeInTheBackupThatWasCanceledWithoutAVoidIsNotCharged`.

@@ -16,6 +16,6 @@ We first tried refusing the split until the resume. The recovery then never got 
 
 **The resume was too soon** for a request that is sent again only after it. Since 0.6 a failure's event follows its saga's at once, whenever that is sent again, and one with no saga waits for `recover --finish`.
 
-**Cost.** The shop hears that late of a failure whose request it never sends again.
+**Cost.** The shop hears that late of a failure whose request it never sends again. No earlier deadline keeps the order, since until the finish such a request looks like one that is yet to come.
 
 **Test.** `RestoredEventsTest.aFailureComesAfterWhatFailed`, `alsoIfThatIsSentAgainOnlyAfterTheResume`, `whichComesAfterItsSale`, and `aRefundThatNobodySendsAgainIsReturnedAtTheFinish`.

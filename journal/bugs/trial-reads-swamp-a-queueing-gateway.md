@@ -6,8 +6,13 @@
 
 **Cause.** Only refusals ended the trial, and this gateway gave none.
 
-**Fix.** The trial pauses while its open reads are on average 100 ms older than its quickest took. Twelve leaders still kept a queue that way, and a checkout took 14 s. So each then rests for fifty times the excess.
+**The first fix** had each leader rest while its open reads were on average 100 ms older than its quickest. That spared the gateway, but the trial then showed no limit, and the crowd's captures were late.
+Nor could that signal bound a crowd, since any gateway with uneven or lost answers gives it.
 
-**Cost.** Such a gateway, or one that loses reads, shows the trial no limit. Only a declared rate bounds its crowd.
+**Fix.** A queue delays every answer, and chance only some. So `CrowdTrial`, which a node's leaders share, takes eight late answers in a row for a queue. Late is twice the mean of the trial's first 16, and 250 ms more.
+The crowd then keeps its size, which needs two thirds of the pace that was tried. After 30 s the trial runs again, and the bound ends if that passes. The trial's open reads are limited, so it adds about a second to the queue.
+Eight lost reads in a row only make it rest.
 
-**Test.** `ShopperDeadlinesTest.aTrialAddsNothingToTheQueueOfAGatewayThatNeverRefuses`.
+**Cost.** A gateway that suddenly gets over twice as slow, while a crowd grows, passes for one that queues. For 40 s, most orders that would enlarge the crowd then get 429.
+
+**Tests.** In `ShopperDeadlinesTest`: `aTrialAddsNothingToTheQueueOfAGatewayThatNeverRefuses`, `alsoAtAGatewayThatQueuesWithoutRefusing` and `unevenAnswersPassForNoQueue`.

@@ -32,7 +32,7 @@ calls:
   POST /v1/checkouts/{id}/confirm:
     operationId: confirmCheckout
     summary: After a restore, say that every cancel of a manual checkout has been sent again
-    description: Until then, the capture of one from before the resume gets 409 `hold_in_doubt`, if it has several legs or no card part.
+    description: Until then, the capture of one from before the resume gets 409 `hold_in_doubt`, if it has several legs or no card part, or wasn't authorized in the backup.
     query: [wait, until]
     answers: {200: Checkout, 202: Checkout}
   POST /v1/checkouts/{id}/cancel:
