@@ -404,7 +404,9 @@ public final class GatewayBudget {
      */
     private double firstCalls(Work work) {
         Priority lane = work.lane;
-        if (!work.holdsRoom() || declared.get().of(lane).isOn() || (lane.isOfSale() && lease.whole().isOn())) {
+        if (!work.holdsRoom()
+                || declared.get().of(lane).isOn()
+                || (lane.isOfSale() && lease.whole().isOn())) {
             return Double.POSITIVE_INFINITY;
         }
         return FIRST_CALLS / lease.nodes() + (isSlow(lane) || backlog.takesNothing(lane) ? backlog.oldCalls(lane) : 0);
