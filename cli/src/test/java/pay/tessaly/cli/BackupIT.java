@@ -74,9 +74,7 @@ class BackupIT {
                     .as("a position inside a record is no damage")
                     .content()
                     .doesNotContain("is damaged");
-            for (String id : List.of("listed", "unlisted")) {
-                insist(admin, "PUT", "/v1/checkouts/" + id + "?wait=10&until=authorized", HOLD);
-            }
+            placeHolds(admin);
             cluster.nodes().forEach(node -> node.process().kill());
             Instant lostAt = Instant.now();
             List<String> moved = moneyMoved(gateway);
@@ -148,23 +146,19 @@ class BackupIT {
             assertThat(moneyMoved(gateway)).isEqualTo(moved);
             assertThat(booked(admin)).containsExactlyInAnyOrderElementsOf(moved);
             tpay(0, "verify", url);
-            resumeAndFinish(url, gateway);
+            resumeAndFinish(admin, url, gateway);
             assertThat(cluster.crashes()).isEmpty();
         }
         aDamagedBackupIsRefused();
     }
 
-    private void resumeAndFinish(String url, GatewayControl gateway) throws Exception {
+    private void resumeAndFinish(AdminClient admin, String url, GatewayControl gateway) throws Exception {
         assertThat(tpay(0, "recover", "--resume", url)).contains("Tpay-Era", "tpay open-payouts");
         assertThat(tpay(0, "open-payouts", "--gateways=gateway-1", "--pending=/dev/null", "--old-nodes-destroyed", url))
                 .contains("Payouts are open");
 
-        List<String> lines = new ArrayList<>(List.of("", "another-cluster:a:unlisted::1"));
-        gateway.dump(operation -> {
-            if (operation.type() == OperationType.AUTHORIZATION && !"unlisted".equals(operation.checkout())) {
-                lines.add(operation.reference() + '\r');
-            }
-        });
+        String name = insist(admin, "GET", "/v1/cluster", "").path("cluster").asString();
+        List<String> lines = List.of("", "another:a:unlisted::1", name + ":a:c-0::1", name + ":a:listed::1\r");
         Files.write(folder.resolve("holds.txt"), lines);
         assertThat(tpay(1, "recover", "--finish", "--holds=missing.txt", url)).contains("must be a readable file");
         assertThat(tpay(0, "recover", "--finish", "--holds=holds.txt", url))
@@ -172,6 +166,12 @@ class BackupIT {
         assertThat(voidedHolds(gateway)).containsExactly("listed");
         assertThat(tpay(0, "recover", "--finish", url)).contains("finished already. 1 authorizations");
         assertThat(voidedHolds(gateway)).containsExactlyInAnyOrder("listed", "unlisted");
+    }
+
+    private static void placeHolds(AdminClient admin) {
+        for (String id : List.of("listed", "unlisted")) {
+            insist(admin, "PUT", "/v1/checkouts/" + id + "?wait=10&until=authorized", HOLD);
+        }
     }
 
     private static List<String> voidedHolds(GatewayControl gateway) {
