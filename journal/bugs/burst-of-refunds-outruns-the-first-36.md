@@ -20,4 +20,4 @@ The window was also a second slow start beside the first, with counts of its own
 
 **Cost.** A refusal can take 2.5 s. Until an upgrade has ended it comes at once, with no wait. A gateway that takes over 2 s to refuse gets a second window.
 
-**Tests.** `GatewayBudgetTest.theFirstLimitThatIsLearnedLiftsNoWindow`. In `StuckPaymentsTest`: `aBurstOfRefundsEndsInTimeThoughItsRefusalsAreSlow`, `alsoIfItsAnswersAreSlow` and `requestsThatOpenNoCallHoldNoRoom`.
+**Tests.** `GatewayBudgetTest.theFirstLimitThatIsLearnedLiftsNoWindow`. In `StuckPaymentsTest`: `alsoIfItsAnswersAreSlow`, `andAtAGatewayThatQueuesThem` and `requestsThatOpenNoCallHoldNoRoom` fail with the fades. The two with slow commits and slow refusals passed with them too.

@@ -168,9 +168,11 @@ class BackupIT {
         assertThat(voidedHolds(gateway)).containsExactlyInAnyOrder("listed", "unlisted");
     }
 
-    private static void placeHolds(AdminClient admin) {
+    private static void placeHolds(AdminClient admin) throws Exception {
         for (String id : List.of("listed", "unlisted")) {
-            insist(admin, "PUT", "/v1/checkouts/" + id + "?wait=10&until=authorized", HOLD);
+            eventually(() -> assertThat(
+                            admin.send("PUT", "/v1/checkouts/" + id, HOLD).text())
+                    .contains("\"authorized\""));
         }
     }
 
