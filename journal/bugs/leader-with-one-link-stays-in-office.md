@@ -12,8 +12,11 @@ Without that last condition, the survivors of an outage of most nodes would pass
 **What failed.** With 1 s of silence and steps of 150 ms, the hand-over took 1.7 s, which is within the promise. But pings leave every 500 ms, and a silent sample must be checked against a wider one.
 So when two zones of five were lost, healthy leaders gave their shards away, at each of three sizes of cluster. That was undone.
 
-**Cost.** Those shards are still out of most nodes' reach for 3.9 s. With three nodes, one link is a majority, so nothing moves, and the third node's clients must try another node.
+**The second fix.** That left 3.9 s. A node now asks the wider sample after one round of pings without a majority, and tells its followers after two. It then hands over only to a follower which answers that most nodes have just heard it.
+No follower can say so in an outage that both share, so the two steps of waiting aren't needed.
+
+**Cost.** Up to 30 more pings after a missed round. With three nodes, one link is a majority, so nothing moves, and the third node's clients must try another node.
 
 The same run showed a mistake in the suite, at seeds 20174 and 20226: it took a node for well whose `slow_disk` check was failing, and which became unready a second later. It now also waits for every check to pass, within the same limit.
 
-**Test.** `OneLinkTest`. Its `andNoLongerThanAfterACrash` is expected to fail.
+**Test.** `OneLinkTest`.

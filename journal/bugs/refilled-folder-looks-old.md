@@ -11,6 +11,8 @@
 **Cost.** One more number in the file `witnessed`.
 
 **A second form,** from seed 64 of `broken-bounds`. A refilled node was current, but cleared its folder's mark only at its next tick. Another disk was wiped before that, and after a blackout the shard halted on two lost folders.
-An old folder now looks every 10 ms whether it has caught up. A halt is still possible within that time and the mark's write.
+Looking every 10 ms only narrowed that window. Now a replica shows as current only once the file says that its shard has caught up. The raised position is saved with the mark, and the witnesses are asked before each ping, so no replica catches up before the mark is set.
+We also tried telling that position at once. A lost folder that was put back to end a halt then looked old, as `double-loss` showed.
+A refilled replica is current up to 100 ms and one small write later.
 
-**Test.** `WaitingPeerTest.aWitnessThatMissedARefillMakesNoCurrentFolderLookOld`.
+**Test.** `WaitingPeerTest.aWitnessThatMissedARefillMakesNoCurrentFolderLookOld` and `aBlackoutJustAfterARefillHaltsNoShard`.

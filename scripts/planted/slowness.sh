@@ -4,7 +4,7 @@
 # A slow node must be found, and stay found while it has no leaders.
 plant disk-not-timed slow-node health/DiskProbe 'writes.add(lastMs);' '' 'Math.max(meanMs, sinceProgressMs)' meanMs
 plant no-load-test slow-node health/CpuCheck 'onProbation ? Math.max(waitMs, loadedMs) : waitMs' waitMs
-plant farthest-peer-counts slow-node health/NetworkProbe 'Long.MAX_VALUE' 0 'Math.min(leastMs,' 'Math.max(leastMs,'
+plant farthest-peer-counts slow-node health/NetworkProbe 'delaysMs).min()' 'delaysMs).max()'
 # Trouble that no other leader would cure must impair none.
 # A busy node is excused twice over, so this takes both rules away.
 plant work-counts-as-wait no-slow-node health/CpuProbe 'FAIR_STRETCH = 2' 'FAIR_STRETCH = 0' 'return busy.take();' 'return 0;'

@@ -155,7 +155,7 @@ public final class Node {
                 departure,
                 warmUp,
                 lineage,
-                membership.folders()::isOld,
+                membership.folders(),
                 new Rollbacks(view.health(), lastTime.read().orElse(0), DirectoryCommand.Configure::new),
                 archiver);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));

@@ -31,6 +31,7 @@ import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.ClusterSettings;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -82,6 +83,7 @@ public final class Membership {
     private long ticksWithPings;
     private long stepsWalked;
     private long askedForVersion;
+    private boolean hasPolledHosts;
 
     public Membership(
             Reactor reactor,
@@ -154,10 +156,7 @@ public final class Membership {
         monitor.tick(peers.sample());
         renewByPeers();
         pollDirectoryHosts();
-        reactor.view()
-                .settings()
-                .noteMajority(
-                        hearsMost(peers.sample()) || pollHosts(), reactor.loop().nowMs());
+        watchIsolation();
         if (locator.tick(saved, heartbeats.isAnswered())) {
             follow(saved);
         }
@@ -211,20 +210,30 @@ public final class Membership {
     }
 
     /**
-     * Whether most of the members that have replicas answer. The sample can be silent though they do: four of its six may be
-     * in two zones of five, and a member without replicas may have been stopped for good.
+     * Finds out whether most of the members that have replicas answer. The sample can be silent though they do: four of its six may be
+     * in two zones of five, and a member without replicas may have been stopped for good. So others are asked once it has missed a round.
      */
-    private boolean pollHosts() {
+    private void watchIsolation() {
+        long nowMs = reactor.loop().nowMs();
+        long lastRoundMs = nowMs - TICK_MS * 3 / 2;
+        boolean isSilent = !monitor.hasHeardMostSince(peers.sample(), lastRoundMs) || !hearsMost(peers.sample());
+        List<String> polled = isSilent ? wideSample() : List.of();
+        SettingsLease lease = reactor.view().settings();
+        lease.setSeemsCutOff(hasPolledHosts && !monitor.hasHeardMostSince(polled, lastRoundMs));
+        lease.noteMajority(hearsMost(peers.sample()) || hearsMost(polled), nowMs);
+        hasPolledHosts = isSilent && ticksWithPings > TICKS_BEFORE_POLLS;
+        if (hasPolledHosts) {
+            polled.stream().filter(address -> !peers.sample().contains(address)).forEach(this::ping);
+        }
+    }
+
+    private List<String> wideSample() {
         Placement placement = reactor.view().newest();
         Set<String> hosts = placement.shards().stream()
                 .flatMap(shard ->
                         IntStream.range(0, shard.replicas()).mapToObj(each -> placement.address(shard.id(), each)))
                 .collect(Collectors.toSet());
-        List<String> polled = peers.wideSampleOf(hosts);
-        if (ticksWithPings > TICKS_BEFORE_POLLS) {
-            polled.stream().filter(address -> !peers.sample().contains(address)).forEach(this::ping);
-        }
-        return hearsMost(polled);
+        return peers.wideSampleOf(hosts);
     }
 
     public FolderWitness folders() {
@@ -250,6 +259,7 @@ public final class Membership {
     /** Compares placements, clocks and health with another node. */
     public void ping(String address) {
         if (!address.equals(self.address())) {
+            folders.ask(address);
             send(
                     address,
                     reactor.view().hasPlacement()
@@ -299,6 +309,7 @@ public final class Membership {
                 clocks.hear(from, pong, peers);
                 reach.hear(from, pong.version());
                 renewByPeers();
+                monitor.majorityAskedMs(peers.sample()).ifPresent(reactor.view().settings()::noteHeardByMost);
             }
             case Gossip.Hello(long version) when version > 0 || reactor.view().hasPlacement() -> onHello(from, version);
             case Gossip.Hello _, Gossip.Enlist _, Gossip.Waiting _, Gossip.Found _ -> {

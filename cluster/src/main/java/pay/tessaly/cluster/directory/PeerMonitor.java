@@ -70,6 +70,15 @@ final class PeerMonitor {
         outliers.update(answersOf(sample).map(Gossip.Pong::health).toList(), loop.nowMs());
     }
 
+    /** Whether, with this node, a majority of the sample has been heard since. */
+    boolean hasHeardMostSince(List<String> sample, long sinceMs) {
+        long heard = sample.stream()
+                .map(byAddress::get)
+                .filter(each -> each != null && each.atMs > sinceMs)
+                .count();
+        return sample.isEmpty() || heard >= GossipPeers.majorityOf(sample);
+    }
+
     /** When this node last asked a question that, with itself, a majority of the sample has answered. */
     OptionalLong majorityAskedMs(List<String> sample) {
         return askedMs(sample, GossipPeers.majorityOf(sample));

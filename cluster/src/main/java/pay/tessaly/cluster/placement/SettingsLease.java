@@ -22,6 +22,9 @@ public final class SettingsLease {
     private volatile long confirmationMs = DURATION_MS;
     private volatile long isolatedSinceMs = Long.MAX_VALUE;
 
+    private volatile long heardByMostMs = Long.MIN_VALUE;
+    private volatile boolean seemsCutOff;
+
     /** It may not be saved yet, so that a full disk can't keep a key alive. Null before the node has joined. */
     public @Nullable Placement newest() {
         return newest;
@@ -76,6 +79,24 @@ public final class SettingsLease {
     /** Whether most nodes have counted as silent for this long. The directory may still renew the lease, if it is among the rest. */
     public boolean isIsolated(long forMs, long nowMs) {
         return nowMs - forMs >= isolatedSinceMs;
+    }
+
+    /** Most nodes have answered a ping that left at this time. */
+    public void noteHeardByMost(long askedMs) {
+        heardByMostMs = Math.max(heardByMostMs, askedMs);
+    }
+
+    public boolean wasHeardByMostAfter(long timeMs) {
+        return heardByMostMs > timeMs;
+    }
+
+    public void setSeemsCutOff(boolean seemsSo) {
+        seemsCutOff = seemsSo;
+    }
+
+    /** Whether most nodes have left two rounds of pings unanswered. It is known sooner than isolation, and is less sure. */
+    public boolean seemsCutOff() {
+        return seemsCutOff;
     }
 
     /** Whether the rest of the cluster may have decided anything without this node, and have stopped waiting for it. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
@@ -28,12 +29,16 @@ final class LeadershipTransfer {
     /** A peer repeats at each tick that it is unwilling or impaired. */
     private static final long WORD_STANDS_MS = 1500;
 
+    /** Less than a node must have been cut off to seem so. An outage that both share thus leaves neither in touch. */
+    private static final long IN_TOUCH_MS = 750;
+
     private final Reactor reactor;
     private final Departure departure;
     private final int shardId;
     private final int replicaId;
     private final Map<Integer, Long> unwillingUntilMs = new HashMap<>();
     private final Map<Integer, Long> impairedUntilMs = new HashMap<>();
+    private final Map<Integer, Long> inTouchUntilMs = new HashMap<>();
     private long handBackAtMs = Long.MIN_VALUE;
     private long soonestHandBackMs = Long.MIN_VALUE;
     private long preferredSeenMs;
@@ -54,9 +59,31 @@ final class LeadershipTransfer {
             return leave(placement, group, busy);
         }
         Optional<Integer> reachable =
-                isIsolated(2 * ISOLATION_MS) ? willing(placement, group).findFirst() : Optional.empty();
+                isIsolated(2 * ISOLATION_MS) ? willing(placement, group).findFirst() : inTouch(placement, group);
         return reachable.orElseGet(() ->
                 reactor.view().health().isImpaired() ? stepDown(placement, group) : handBack(placement, group, busy));
+    }
+
+    private Optional<Integer> inTouch(Placement placement, Consensus group) {
+        return seemsCutOff()
+                ? willing(placement, group).findFirst().filter(other -> says(inTouchUntilMs, other))
+                : Optional.empty();
+    }
+
+    void offerIfInTouch(PeerLink peers, int unwilling) {
+        if (reactor.view().liveLeader(shardId) == unwilling
+                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_6)
+                && reactor.view().settings().wasHeardByMostAfter(reactor.loop().nowMs() - IN_TOUCH_MS)) {
+            peers.send(unwilling, PeerLink.Kind.IN_TOUCH, _ -> {});
+        }
+    }
+
+    void onInTouch(int other) {
+        inTouchUntilMs.put(other, reactor.loop().nowMs() + IN_TOUCH_MS);
+    }
+
+    private boolean seemsCutOff() {
+        return reactor.view().settings().seemsCutOff();
     }
 
     /** For a leader that can't go on: whichever peer keeps up, or {@link Shard#NO_REPLICA_ID}. */
@@ -68,10 +95,14 @@ final class LeadershipTransfer {
                 .orElse(Shard.NO_REPLICA_ID);
     }
 
-    /** Whether the peers must be told not to hand the shard to this replica. */
-    boolean isUnwilling() {
-
-        return isIsolated(ISOLATION_MS) || departure.hasBegun();
+    /** At each tick, it tells the peers if they shouldn't hand the shard to this replica. */
+    void tell(PeerLink peers, boolean isCold) {
+        if (seemsCutOff() || isIsolated(ISOLATION_MS) || departure.hasBegun() || isCold) {
+            peers.broadcast(PeerLink.Kind.LEAVING, _ -> {});
+        }
+        if (reactor.view().health().isImpaired()) {
+            peers.broadcast(PeerLink.Kind.IMPAIRED, _ -> {});
+        }
     }
 
     void onUnwilling(int other, Shard shard) {
@@ -98,13 +129,14 @@ final class LeadershipTransfer {
     /**
      * An impaired leader waits for no turn. It hands over to the directory's choice or, if that one is unwilling, to a healthy
      * peer, so two such nodes never pass a shard back and forth. With a full disk, the placement that has that choice may never
-     * be saved.
+     * be saved. The directory's own leader waits for no choice, since it would be slow to make it.
      */
     private int stepDown(Placement placement, Consensus group) {
         int preferred = requireNonNull(reactor.view().settings().newest())
                 .shard(shardId)
                 .preferred();
-        if (says(unwillingUntilMs, preferred) && !isIsolated(ISOLATION_MS)) {
+        boolean wouldChooseItself = shardId == Shard.DIRECTORY_ID && preferred == replicaId;
+        if ((wouldChooseItself || says(unwillingUntilMs, preferred)) && !isIsolated(ISOLATION_MS)) {
             return willing(placement, group)
                     .filter(other -> !says(impairedUntilMs, other))
                     .findFirst()
@@ -150,6 +182,7 @@ final class LeadershipTransfer {
         if (shard.preferred() != replicaId && group.hasAllBut(Consensus.ENTRIES_AN_APPEND, shard.preferred())) {
             preferredSeenMs = nowMs;
             if (nowMs >= handBackAtMs
+                    && !says(impairedUntilMs, shard.preferred())
                     && (!busy
                             || Turns.isDue(
                                     shard, placement.shards(), reactor.loop().wallMs()))) {

@@ -41,7 +41,9 @@ final class PeerLink {
         /** The sender should be handed the shard only if no other can take it. Since V0_4. */
         IMPAIRED,
         /** See {@link ContinuityWatch}. Since V0_6. */
-        CONTINUITY;
+        CONTINUITY,
+        /** Answers {@link #LEAVING}, if most nodes have just heard the sender. Since V0_6. */
+        IN_TOUCH;
 
         static final List<Kind> ALL = List.of(values());
 

@@ -7,18 +7,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.cluster.store.OldFolder;
 import pay.tessaly.cluster.store.Storage;
 
 /** The replicas on one reactor. It makes them as the placement says, deletes them once they are replaced, and hands them their messages. */
@@ -44,9 +45,14 @@ public final class Replicas {
             Departure departure,
             WarmUp warmUp,
             LineageCheck lineage,
-            BooleanSupplier isFolderOld,
+            OldFolder folder,
             Rollbacks rollbacks,
-            Archiver archiver) {}
+            Archiver archiver) {
+        boolean isListedElsewhere(Reactor reactor) {
+            Member listed = requireNonNull(reactor.view().settings().newest()).member(node);
+            return listed != null && !listed.address().equals(address);
+        }
+    }
 
     private final Reactor reactor;
     private final Shared shared;

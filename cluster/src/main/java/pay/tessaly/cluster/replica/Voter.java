@@ -10,7 +10,6 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.CorruptException;
-import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
@@ -89,7 +88,7 @@ final class Voter implements Consensus.Owner {
                 () -> !isRetired && !rule.hasReachedFloor());
         rule.checkAgainst(archive::end);
         claim = new Claim(reactor, log, replicaId);
-        rule.doubtDisks(() -> !archive.hasAllConfirmed(), shared.isFolderOld());
+        rule.doubtDisks(() -> !archive.hasAllConfirmed(), () -> shared.folder().isOld(shard.id()));
         LogPosition accepted = shared.lossConsent().take(shardId);
         rule.acceptLossBeyond(archive.applies() ? null : accepted);
         // The directory saves the pause, so it can only ask for one.
@@ -223,10 +222,12 @@ final class Voter implements Consensus.Owner {
         }
         if (!rule.hasReachedFloor()) {
             probe();
+        } else if (shared.folder().isOld(shardId) && hasCaughtUp()) {
+            log.sendWhenDurable(() -> shared.folder().onRefilled(shardId));
         }
         if (hasLeader()) {
             ledMs = reactor.loop().nowMs();
-        } else if (shardId == Shard.DIRECTORY_ID && isListedElsewhere()) {
+        } else if (shardId == Shard.DIRECTORY_ID && shared.isListedElsewhere(reactor)) {
             // The leader sends to the listed address until it gets a heartbeat from this one, so the router must look
             // for it.
             reactor.view().witness(shardId, View.NOT_WITNESSED);
@@ -249,17 +250,7 @@ final class Voter implements Consensus.Owner {
                 reactor.view().shortDisks().announce(shardId);
             }
         }
-        if (handOver.isUnwilling() || shared.warmUp().holdsBack()) {
-            peers.broadcast(Kind.LEAVING, _ -> {});
-        }
-        if (reactor.view().health().isImpaired()) {
-            peers.broadcast(Kind.IMPAIRED, _ -> {});
-        }
-    }
-
-    private boolean isListedElsewhere() {
-        Member listed = requireNonNull(reactor.view().settings().newest()).member(shared.node());
-        return listed != null && !listed.address().equals(shared.address());
+        handOver.tell(peers, shared.warmUp().holdsBack());
     }
 
     private void probe() {
@@ -342,7 +333,11 @@ final class Voter implements Consensus.Owner {
                 startIfAllowed();
             }
             case REPORT -> onReport(sender, Report.read(message));
-            case LEAVING -> handOver.onUnwilling(from, shard());
+            case LEAVING -> {
+                handOver.onUnwilling(from, shard());
+                handOver.offerIfInTouch(peers, from);
+            }
+            case IN_TOUCH -> handOver.onInTouch(from);
             case IMPAIRED -> handOver.onImpaired(from);
             case STOPPING -> {
                 if (mayStop(from)) {
@@ -447,7 +442,7 @@ final class Voter implements Consensus.Owner {
         // The peer that vouches may have been replaced unawares. So it alone lets in no machine that the directory
         // hasn't listed.
         rule.setWaitsForAbsent(reactor.loop().nowMs() - firstReportMs < ABSENT_ANSWER_MS
-                || (claim.isRequired() && isListedElsewhere()));
+                || (claim.isRequired() && shared.isListedElsewhere(reactor)));
         Shard.Move switched = shard().switchedMove();
         rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
         rule.setSeatForced(switched != null && switched.ticket() == 0);
@@ -578,10 +573,14 @@ final class Voter implements Consensus.Owner {
         } else if (!hasLeader()) {
             state = State.NO_LEADER;
         } else {
-            boolean isIn = counts(replicaId) && reactor.loop().nowMs() >= excludedUntilMs;
-            state = rule.hasReachedFloor() && consensus.isCurrent() && isIn ? State.CURRENT : State.CATCHING_UP;
+            state = hasCaughtUp() && !shared.folder().isOld(shardId) ? State.CURRENT : State.CATCHING_UP;
         }
         return new ReplicaStatus(shardId, state, epoch, isLeader(), reactor.index(), 0);
+    }
+
+    private boolean hasCaughtUp() {
+        boolean isIn = counts(replicaId) && reactor.loop().nowMs() >= excludedUntilMs;
+        return consensus != null && rule.hasReachedFloor() && consensus.isCurrent() && isIn;
     }
 
     private boolean lacksRoom() {

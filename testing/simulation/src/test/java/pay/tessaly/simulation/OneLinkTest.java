@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Machine;
@@ -57,19 +56,16 @@ class OneLinkTest {
         assertThat(replies).hasSize(200).allMatch(reply -> reply.status() == 200);
     }
 
-    @Test
-    void thatTakesUnderFourAndAHalfSeconds() {
-        assertThat(handOverMs()).isLessThan(4500);
+    /** The cut comes at each point between two rounds of pings. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100, 200, 300, 400})
+    void thatTakesNoLongerThanAfterACrash(int laterMs) {
+        assertThat(handOverMs(laterMs)).isLessThan(2000);
     }
 
-    @Test
-    @ExpectedToFail(value = "leader-with-one-link-stays-in-office", withExceptions = AssertionError.class)
-    void andNoLongerThanAfterACrash() {
-        assertThat(handOverMs()).isLessThan(2000);
-    }
-
-    private long handOverMs() {
+    private long handOverMs(int laterMs) {
         Shard shard = settle(Shard.DIRECTORY_ID);
+        time.passMs(laterMs);
         long cutMs = time.nowMs();
         AtomicLong ledMs = new AtomicLong();
         time.repeat(10, () -> !linkedTo(shard).leads(shard.id()), () -> ledMs.set(time.nowMs()));

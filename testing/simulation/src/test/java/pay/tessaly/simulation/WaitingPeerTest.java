@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
@@ -153,6 +154,40 @@ class WaitingPeerTest {
         witness.start();
         time.passMs(3000);
         refilled.start();
+
+        assertServes(world);
+    }
+
+    /** An operator may take the next disk out at the very moment that the last node shows as current. */
+    @ParameterizedTest
+    @CsvSource({"n0,true", "n1,true", "n2,true", "n0,false", "n1,false", "n2,false"})
+    void aBlackoutJustAfterARefillHaltsNoShard(String name, boolean isWiped) {
+        World world = new World(
+                time, Shape.small(time).withNodes(3, 0).withShards(1, 1).withLogSegmentBytes(1 << 20));
+        world.found();
+        Machine refilled = world.machine(name);
+        MemoryDisk old = refilled.disk().copy();
+        for (int run = 0; run < 4; run++) {
+            restart(refilled);
+            time.passMs(3000);
+        }
+        if (isWiped) {
+            refilled.wipe();
+        } else {
+            refilled.replaceDisk(old);
+        }
+        refilled.start();
+        long deadlineMs = time.nowMs() + 10_000;
+        while (refilled.node().view().replicas().values().stream()
+                        .filter(each -> each.state() == ReplicaStatus.State.CURRENT)
+                        .count()
+                < 3) {
+            assertThat(time.nowMs()).isLessThan(deadlineMs);
+            time.passMs(1);
+        }
+        world.machines().forEach(Machine::cutPower);
+        world.machine(name.equals("n0") ? "n1" : "n0").wipe();
+        world.machines().forEach(Machine::start);
 
         assertServes(world);
     }

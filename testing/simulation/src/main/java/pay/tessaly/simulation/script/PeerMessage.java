@@ -40,7 +40,8 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         FORWARD,
         PROBE_VIA,
         IMPAIRED,
-        CONTINUITY
+        CONTINUITY,
+        IN_TOUCH
     }
 
     static PeerMessage read(Machine from, Machine to, int replicas, Decoder body, Runnable arrival) {
