@@ -39,6 +39,8 @@ public final class Consensus {
     /** A successor that hasn't stood by then, beyond the time that its disk may take, is taken to have stalled. */
     private static final long HEIR_SILENCE_MS = 275;
 
+    private static final int NO_TERM = -1;
+
     /** The replica around this member. */
     public interface Owner {
         void send(int replicaId, Encodable message);
@@ -77,6 +79,7 @@ public final class Consensus {
     private final Voting voting;
     private final Patience patience;
     private final Confirmations renewals;
+    private int ledTerm = NO_TERM;
     private boolean gaveLastHeirUp;
     private LogPosition inherited = LogPosition.EMPTY;
 
@@ -297,10 +300,15 @@ public final class Consensus {
             replication.reset();
             renewals.clear();
             if (isLeader()) {
+                ledTerm = log.term();
                 watch.onElected();
                 patience.onElected(elections.tookMs());
             } else {
                 patience.end();
+                if (ledTerm == log.term() && owner.electsEarly()) {
+                    voting.announceSteppingDown();
+                }
+                ledTerm = NO_TERM;
             }
             elections.onRoleChange(leader());
             owner.leaderChanged();

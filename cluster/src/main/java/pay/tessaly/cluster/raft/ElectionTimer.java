@@ -35,6 +35,7 @@ final class ElectionTimer {
     private int standsInTerm;
     private long stoodMs;
     private boolean refused;
+    private int yieldsInTerm;
     private int encouragedInTerm;
 
     /** How long its last vote, for itself or another, took to become durable. */
@@ -94,9 +95,16 @@ final class ElectionTimer {
         refused |= inTerm == standsInTerm;
     }
 
-    /** It can't get this replica's vote, so its turn isn't waited out. */
+    /** It can't get this replica's vote, so its turn isn't waited out. While there is a leader, it may yet catch up. */
     void onRivalBehind(int rival) {
-        rivalBehind = rival;
+        if (!hasLeader) {
+            rivalBehind = rival;
+        }
+    }
+
+    /** A better candidate stands in this term too. Between distant zones, jitter alone would let them split the next vote as well. */
+    void onBetterRival(int inTerm) {
+        yieldsInTerm = inTerm;
     }
 
     boolean defersToCandidate() {
@@ -131,7 +139,7 @@ final class ElectionTimer {
             if (standsInTerm != candidacy || log.term() != candidacy) {
                 return;
             }
-            if (refused && loop.nowMs() >= deadlineMs) {
+            if (refused && loop.nowMs() >= deadlineMs + (yieldsInTerm == candidacy ? 2 * TURN_MS : 0)) {
                 startNextTerm.run();
             } else {
                 askAgain.run();

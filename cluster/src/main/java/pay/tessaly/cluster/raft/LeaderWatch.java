@@ -122,9 +122,20 @@ final class LeaderWatch {
         if (leftMs > 0) {
             lookIn(leftMs);
         } else {
-            gaveUp = true;
-            gaveUpMs = loop.nowMs();
-            giveUp.run();
+            giveUpNow();
         }
+    }
+
+    /** A leader that hears nobody is still heard, so its silence begins only as it steps down. */
+    void onLeaderSteppedDown() {
+        if (isFollowing.getAsBoolean() && loyalForMs() > 0) {
+            giveUpNow();
+        }
+    }
+
+    private void giveUpNow() {
+        gaveUp = true;
+        gaveUpMs = loop.nowMs();
+        giveUp.run();
     }
 }

@@ -120,14 +120,7 @@ final class RaftCodec {
             case APPENDED -> appended(from, term, in.number(), in.number(), in.number());
             case NOT_APPENDED -> notAppended(from, term, in.number(), in.number(), in.number());
             case SNAPSHOT -> snapshot(from, replicas, term, LogPosition.read(in), in.number(), in.number());
-            case PRE_VOTE ->
-                MODELS.createPreVoteRequestBuilder()
-                        .setGroupId(GROUP)
-                        .setSender(from)
-                        .setTerm(term)
-                        .setLastLogTerm(in.count())
-                        .setLastLogIndex(in.number())
-                        .build();
+            case PRE_VOTE -> preVote(from, term, new LogPosition(in.count(), in.number()));
             case PRE_VOTED ->
                 MODELS.createPreVoteResponseBuilder()
                         .setGroupId(GROUP)
@@ -239,6 +232,16 @@ final class RaftCodec {
                 .setExpectedNextIndex(nextIndex)
                 .setQuerySequenceNumber(query)
                 .setFlowControlSequenceNumber(flow)
+                .build();
+    }
+
+    static RaftMessage preVote(RaftEndpoint from, int nextTerm, LogPosition last) {
+        return MODELS.createPreVoteRequestBuilder()
+                .setGroupId(GROUP)
+                .setSender(from)
+                .setTerm(nextTerm)
+                .setLastLogTerm(last.term())
+                .setLastLogIndex(last.index())
                 .build();
     }
 

@@ -51,14 +51,20 @@ final class Voting {
         switch (message) {
             case PreVoteRequest request -> {
                 LogPosition last = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
-                if (last.isBefore(log.last())) {
+                if (from == member.leader() && request.getTerm() > log.term()) {
+                    watch.onLeaderSteppedDown();
+                } else if (last.isBefore(log.last())) {
                     elections.onRivalBehind(from);
                 }
                 handleIfMayElect(request, last);
             }
             case VoteRequest request -> {
                 noteIfHeir(from, request);
-                handleIfMayElect(request, new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
+                LogPosition last = new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+                if (last.equals(log.last()) ? comesEarlier(from) : log.last().isBefore(last)) {
+                    elections.onBetterRival(request.getTerm());
+                }
+                handleIfMayElect(request, last);
             }
             case EarlyVote vote -> {
                 leases.onEarlyVote(vote.leaseLeftMs());
@@ -96,6 +102,10 @@ final class Voting {
         }
     }
 
+    private boolean comesEarlier(int rival) {
+        return owner.succession().indexOf(rival) < owner.succession().indexOf(member.replicaId());
+    }
+
     private void noteIfHeir(int candidate, VoteRequest request) {
         if (!request.isSticky()) {
             heir = candidate;
@@ -111,6 +121,13 @@ final class Voting {
 
     private boolean mayStandWith(int voter) {
         return owner.counts(member.replicaId()) && owner.counts(voter);
+    }
+
+    /** Tells the followers by a pre-vote that none can grant. */
+    void announceSteppingDown() {
+        member.others()
+                .forEach(other ->
+                        member.transmit(other, RaftCodec.preVote(member.self(), log.term() + 1, LogPosition.EMPTY), 0));
     }
 
     void askForVotes() {
