@@ -16,10 +16,13 @@
 **What failed.** An earlier fix went on from the time of the last run, which holds expiries and releases back. But if the stop was real, entries are then dated too early, and each new hold expires early by the length of the stop once the time is confirmed. Only waiting is right in both histories.
 
 **What was built and undone.** The nodes first waited even if their gateway answered without a `Date`. Each real stop then needed an operator, and two older checks on real processes, which restart up to three days later, never got a cluster.
-Beside such an adapter, a majority's clocks are still believed for four days, where it was fourteen.
+Beside such an adapter, a majority's clocks still date payments for four days, where it was fourteen.
+
+But such a time stays a guess, and what can wait for a witness does: no hold expires, and no funds are released. A guess isn't saved as the last run, so a restart ends no doubt, and a node with an empty folder takes the doubt over from its peers.
+Entries are still dated by the wrong clocks, and open checkouts and challenges time out by them.
 
 **What has no fix.** If the gateway's clock errs with the nodes', or a new or restored cluster hears no `Date`, every source agrees. No rule can tell that from right clocks.
 
-**Cost.** After a stop of all nodes for over five minutes, payments wait for a gateway. If no adapter sends `Date`, a stop of over four days needs `confirm-time`.
+**Cost.** After a stop of all nodes for over five minutes, payments wait for a gateway. If no adapter sends `Date`, expiries and releases wait for `confirm-time`, and after a stop of over four days so do payments.
 
-**Test.** `UnwitnessedTimeTest`, and `ClusterClockTest.aStartFarFromTheLastRunWaitsForAWitness` and `aFirstStartWaitsWhileTheClocksAreAheadOfTheService`. `clocksADayAheadAreNotBelievedBesideAServiceWithNoDate` is expected to fail.
+**Test.** `UnwitnessedTimeTest`, `UndatedStopTest`, and `ClusterClockTest.aStartFarFromTheLastRunWaitsForAWitness` and `aFirstStartWaitsWhileTheClocksAreAheadOfTheService`. `clocksADayAheadAreNotBelievedBesideAServiceWithNoDate` is expected to fail.

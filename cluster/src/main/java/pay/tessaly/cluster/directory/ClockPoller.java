@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.health.ClusterClock;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.host.Loop;
 
 /** Collects the peers' clocks for {@link ClusterClock}: the sample's always, and every member's while it is in doubt. */
@@ -44,7 +45,11 @@ final class ClockPoller {
         byAddress.put(
                 from,
                 new Heard(
-                        new ClusterClock.Reading(pong.systemMs() - readMs, checked, guesses),
+                        new ClusterClock.Reading(
+                                pong.systemMs() - readMs,
+                                checked,
+                                guesses,
+                                pong.health().fails(HealthReport.TIME_CHECK)),
                         pong.askedMs(),
                         loop.nowMs()));
         if (!clock.isConfirmed()) {

@@ -46,14 +46,18 @@ public final class ClusterClock {
             the nodes' clocks are over five minutes from their last run, or ahead of the gateway's, and no gateway's Date agrees \
             with them. Payments wait until one does. If the clocks are right, run `tpay cluster confirm-time`""";
 
+    private static final String UNDATED = """
+            the nodes were stopped for over five minutes by their clocks, and no gateway sends a Date to confirm that. No hold expires \
+            and no funds are released until one does. If the clocks are right, run `tpay cluster confirm-time`""";
     private static final long NEVER = Long.MAX_VALUE;
 
     /**
      * One peer's clocks: its system's, and its time of day if that is confirmed.
      *
      * @param guesses whether it has given up waiting for a majority
+     * @param isUndated whether it goes by the clocks for want of a witness
      */
-    public record Reading(long systemOffsetMs, OptionalLong checkedOffsetMs, boolean guesses) {}
+    public record Reading(long systemOffsetMs, OptionalLong checkedOffsetMs, boolean guesses, boolean isUndated) {}
 
     /**
      * The peers that have answered lately.
@@ -155,7 +159,7 @@ public final class ClusterClock {
     public boolean wantsWitness() {
         Step seen = step;
         return (seen != null && isLarge(seen.toOffsetMs))
-                || (!isConfirmed() && (awaitsWitness || lacksWitness || witnesses.areAllMissing()));
+                || (!isConfirmed() && (awaitsWitness || lacksWitness || isUndated() || witnesses.areAllMissing()));
     }
 
     public long systemMs() {
@@ -241,7 +245,7 @@ public final class ClusterClock {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
             startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), waitedMs, false, this::guess);
         }
-        inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
+        inDoubt = !isConfirmed() && !isUndated() && waitedMs >= LISTEN_MS;
     }
 
     /** Every time that a starting node takes from clocks, and not from a running peer, passes the witnesses here. */
@@ -249,8 +253,12 @@ public final class ClusterClock {
         if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
             return;
         }
-        if (witnesses.leaveOpen(agreed) && !(isOfMajority && witnesses.isShortUndatedStop(agreed))) {
-            awaitWitness();
+        if (witnesses.leaveOpen(agreed)) {
+            if (isOfMajority && witnesses.isShortUndatedStop(agreed)) {
+                goOnUndated(agreed);
+            } else {
+                awaitWitness();
+            }
             return;
         }
         take.accept(witnesses.atStart(agreed));
@@ -259,6 +267,19 @@ public final class ClusterClock {
         } else {
             noteStep(agreed);
         }
+    }
+
+    /** A guess isn't saved as the time of the last run, so the next start is in the same doubt. */
+    private void goOnUndated(long agreed) {
+        health.fail(HealthReport.TIME_CHECK, UNDATED);
+        if (trust == Trust.NONE || agreed - offsetMs <= TOLERANCE_MS) {
+            offsetMs = agreed;
+        }
+        trust = Trust.GUESSED;
+    }
+
+    private boolean isUndated() {
+        return health.fails(HealthReport.TIME_CHECK);
     }
 
     private void awaitWitness() {
@@ -276,7 +297,9 @@ public final class ClusterClock {
 
     /** A node with an empty folder mustn't confirm a time to peers that have a reason to doubt it. */
     private void settle(long agreed, long own, Poll poll) {
-        if (hasClusterRun
+        if (witnesses.areSilentOn(agreed) && poll.peers.stream().anyMatch(Reading::isUndated)) {
+            goOnUndated(agreed);
+        } else if (hasClusterRun
                 && witnesses.areSilentOn(agreed)
                 && !poll.peers.stream().allMatch(Reading::guesses)) {
             offsetMs = agreed;
@@ -312,6 +335,9 @@ public final class ClusterClock {
         offsetMs = agree(own, agreed) ? own : agreed;
         step = null;
         trust = Trust.CONFIRMED;
+        if (isUndated()) {
+            health.pass(HealthReport.TIME_CHECK);
+        }
     }
 
     private void report(long own) {

@@ -46,6 +46,10 @@ public final class NodeHealth {
         neverPassed.remove(check);
     }
 
+    public boolean fails(String check) {
+        return failing.containsKey(check);
+    }
+
     /** All that have had a result. */
     public List<String> checks() {
         return List.copyOf(checks);

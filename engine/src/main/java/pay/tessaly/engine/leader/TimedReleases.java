@@ -1,5 +1,6 @@
 package pay.tessaly.engine.leader;
 
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
@@ -40,6 +41,7 @@ final class TimedReleases {
         stepping = pending.nextDueMs() <= reactor.loop().wallMs()
                 && leader.holdsLease()
                 && !isStandingBy()
+                && !reactor.view().health().fails(HealthReport.TIME_CHECK)
                 && pace.takeStep();
         if (stepping) {
             leader.propose(new LedgerCommand.ReleaseDue(LEGS_A_STEP));
