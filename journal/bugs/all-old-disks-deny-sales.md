@@ -12,20 +12,23 @@ An intent commits before its call is sent, so one of the cluster's own rows that
 | While | The shard refuses |
 | --- | --- |
 | The first 2.5 s | Nothing, but all requests wait |
-| A feed is still unread | New payouts, and reads of unknown ids |
-| Any shard has a proved loss | Those, new refunds, and reads of balances |
-| It has one itself | Those, and any checkout that [can't safely be a repeat](repeat-after-rollback-charges-twice.md) |
+| A feed is still unread | Every caller's request, and splits: see `LossScreen` |
+| Any shard has a proved loss | New refunds and payouts, and reads of balances and of unknown ids |
+| It has one itself | Everything but the checkouts that [can safely be repeats](repeat-after-rollback-charges-twice.md) and are final or new |
 
 **What failed.** A proved loss first halted the shard. That also stopped a cluster that is put back to a copy on purpose, as between the rounds of a drill, and kept clients from repeating their lost orders.
 A model-run test then found three gaps in the milder form: [that repeat](repeat-after-rollback-charges-twice.md), [a ledger on other nodes](found-rollback-still-pays-out.md) and [a lagging leader](lagging-leader-waves-a-rollback-through.md).
 
-We didn't make everything wait for the feeds. One gateway's outage would then stop all others after each power cut.
+We first refused only payouts and denials while a feed was unread, and only balances after a proved loss. Old statuses, balances, lists and events were still served, and a split's child denied what its parent had lost.
+The screen now refuses whatever it doesn't name. A parent gives no ids away while it is still comparing.
 
-**What has no fix.** A write that moved no money leaves no row: a hold, a refusal, an adjustment, or any change in the directory. The nodes and the feeds are then just as after a plain power cut.
-Waiting in both would make each power cut need an operator. A synchronous archive shows such a loss.
+Refusing every read first stopped a cluster for good: a gateway that isn't on record is recognized by an operation from the books, and its feed isn't read before that. Those reads now say that [any past will do](../../engine/src/main/java/pay/tessaly/engine/part/AnyPast.java).
 
-**What is left.** While a feed is down, a shard that went back shows old balances, and takes repeats of its lost orders. After a proved loss, a payment that it knows can show an old status.
+**What has no fix.** A write that moved no money leaves no row: a hold, a refusal, an adjustment, or any change in the directory. After a return to snapshots, the nodes and the feeds are then just as after a plain power cut.
+Refusing in both would make each power cut need an operator, and every checkout must end within a minute of one. A synchronous archive shows such a loss.
 
-**Cost.** After most of a shard's nodes restart, requests wait up to 2.5 s longer, and payouts wait for every gateway's feed. A row that another program makes under the cluster's references, just then, stops refunds and payouts until an operator accepts it.
+Two narrower fixes were weighed and not built. A file's birth time would show a copy made with `cp`, but no snapshot, and would stop a cluster whose folders were only moved. A search at the gateway before each 404 would find a lost hold, but no other write.
 
-**Test.** `RolledBackTest`, and `OpenOutagesTest.andOnOneThatNoPeerDoes`. `RolledBackTest.norAHoldThatLeftNoRow` is expected to fail.
+**Cost.** After most of a shard's nodes restart, requests wait up to 2.5 s longer. While any gateway's feed is down after that, the shard serves nobody. A row that another program makes under the cluster's references, just then, stops refunds and payouts until an operator accepts it.
+
+**Test.** `RolledBackTest`, `OpenOutagesTest.andOnOneThatNoPeerDoes` and the suite `forced-loss`. `RolledBackTest.norAHoldThatLeftNoRow` is expected to fail.

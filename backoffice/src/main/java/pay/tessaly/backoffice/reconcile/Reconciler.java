@@ -109,7 +109,8 @@ final class Reconciler implements Duty {
         matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
         matching.judgeDeclinesBy(new SettledDeclines(reactor.loop(), context.gateways()));
         rollback = new RollbackCheck(
-                leader.continuity(),
+                leader,
+                reactor.loop(),
                 state.books(),
                 references,
                 () -> leader.gate().isStandby()

@@ -12,7 +12,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import pay.tessaly.base.Evicted;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.statemachine.Continuity;
+import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Books;
@@ -34,16 +37,19 @@ final class RollbackCheck {
     private static final int DENIALS = 3;
 
     private final Continuity continuity;
+    private final Leader leader;
+    private final Loop loop;
     private final Books books;
     private final References references;
     private final BooleanSupplier expectsLostRows;
 
-    /** The lost checkouts that have more than captures. A repeat of one would meet its old successes, and pass for a sale. */
+    /** The checkouts that have more than captures, or whose capture was asked for in a lost write. A repeat of one would meet its old successes, and pass for a sale. */
     private final Set<String> undone = new HashSet<>();
 
     /** How often the gateway has said that it has no such operation. */
     private final Map<String, Integer> disowned = new HashMap<>();
 
+    private final Map<String, Long> suspectedMs = new HashMap<>();
     private boolean isConfirming;
     private long lossReadUpTo;
     private boolean hasReadLoss;
@@ -53,12 +59,15 @@ final class RollbackCheck {
      * @param keysLastSince whether a call from this time of day on, if it is made again, is sure to meet its old key
      */
     RollbackCheck(
-            Continuity continuity,
+            Leader leader,
+            Loop loop,
             Books books,
             References references,
             BooleanSupplier expectsLostRows,
             LongPredicate keysLastSince) {
-        this.continuity = continuity;
+        this.leader = leader;
+        continuity = leader.continuity();
+        this.loop = loop;
         this.books = books;
         this.references = references;
         this.expectsLostRows = expectsLostRows;
@@ -78,6 +87,9 @@ final class RollbackCheck {
             new PackedRows(PackedRows.after(cursor.takenSeq, slice.rows()))
                     .forEach(entry -> Evicted.interrupts(() -> check(entry.unpack(), suspects)));
         }
+        if (!suspects.isEmpty() && !continuity.isBroken() && !hasLedSinceReading(suspects.getLast())) {
+            return false;
+        }
         if (suspects.size() + disowned.size() > FEW_ROWS && !suspects.isEmpty()) {
             refuteBy(suspects.getFirst());
         } else if (!suspects.isEmpty() && !continuity.isBroken()) {
@@ -90,6 +102,12 @@ final class RollbackCheck {
         return suspects.isEmpty() && !continuity.isBroken();
     }
 
+    /** A leader that was deposed unawares lacks its successor's payments. This lease rests on a round that left after the row came. */
+    private boolean hasLedSinceReading(Settlements.Row row) {
+        long readMs = suspectedMs.computeIfAbsent(row.reference(), _ -> loop.nowMs());
+        return loop.nowMs() - readMs >= Consensus.LEASE_MS && leader.holdsLeaseForNewWork();
+    }
+
     /** A broken shard takes no rows, but reads on to learn what it has lost. Only with one gateway can it use that. */
     long readsAfter(FeedCursor cursor) {
         return continuity.isBroken() && cursor.gateway == 0
@@ -99,7 +117,10 @@ final class RollbackCheck {
 
     private void check(Settlements.Row row, List<Settlements.Row> suspects) {
         OperationRef ref = references.parse(row.reference());
-        if (ref != null && row.type() != Movement.Type.CAPTURE && undone.size() < MAX_UNDONE) {
+        if (ref != null
+                && books.ownership().owns(ref.owner())
+                && (row.type() != Movement.Type.CAPTURE || books.isUnaskedCapture(ref))
+                && undone.size() < MAX_UNDONE) {
             undone.add(ref.owner());
         }
         if (ref != null

@@ -191,8 +191,8 @@ final class ContinuityWatch implements Continuity {
             String what = isBroken()
                     ? "has lost confirmed writes: " + evidence
                             + ". So most of its replicas run on old copies of their data folders."
-                            + " Refunds, payouts and balances are refused. Stop the nodes, and put the newest folders back"
-                    : "starts no payout and denies no id: most of its replicas have started together, and it can't compare"
+                            + " Most requests are refused. Stop the nodes, and put the newest folders back"
+                    : "refuses all requests: most of its replicas have started together, and it can't compare"
                             + " their data folders with each gateway's settlement feed. Mend the feed";
             consent.offer(
                     shard.id(),
@@ -319,8 +319,8 @@ final class ContinuityWatch implements Continuity {
     }
 
     @Override
-    public boolean mayTake(String id) {
-        return !isBroken() || repeatable.test(id);
+    public boolean mayRepeat(String id) {
+        return isBroken() && repeatable.test(id);
     }
 
     @Override

@@ -18,8 +18,8 @@ public interface Continuity {
     /** For a broken shard, a time of day before all that it has lost. */
     long lostSinceMs();
 
-    /** Whether new work may be begun under this id. A broken shard may have done it already. */
-    boolean mayTake(String id);
+    /** Whether the shard is broken, but what it has lost under this id comes out the same if it is done again. */
+    boolean mayRepeat(String id);
 
     /** Names the ids whose work does no harm if a broken shard does it again. */
     void allowRepeats(Predicate<String> ids);

@@ -2,9 +2,10 @@ package pay.tessaly.engine.admission;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Leader;
 
-/** Refuses what would be wrong if a shard had lost its last commits: see {@link pay.tessaly.cluster.statemachine.Continuity}. */
+/** Refuses what would be wrong if a shard had lost its last commits: see {@link Continuity}. */
 public final class LostCommits {
     private static final Answer POSSIBLE = Answer.unavailable(
             "most of this shard's nodes have restarted, and it has yet to compare their data with each gateway's settlement feed");
@@ -13,15 +14,19 @@ public final class LostCommits {
 
     private LostCommits() {}
 
+    /** For what rests on this shard alone. */
+    public static @Nullable Answer refusalUnlessWhole(Leader leader) {
+        Continuity continuity = leader.continuity();
+        return continuity.isBroken() ? PROVED : continuity.isAssured() ? null : POSSIBLE;
+    }
+
+    /** For payouts and denials, which wait at any level. */
     public static @Nullable Answer refusalIfPossible(Leader leader) {
         Answer proved = refusalIfProved(leader);
-        return proved != null || leader.continuity().isAssured() ? proved : POSSIBLE;
+        return proved != null ? proved : refusalUnlessWhole(leader);
     }
 
-    public static @Nullable Answer refusalOfCheckout(Leader leader, String id) {
-        return leader.continuity().mayTake(id) ? null : PROVED;
-    }
-
+    /** For what rests on other shards' commits too, as a balance does. */
     public static @Nullable Answer refusalIfProved(Leader leader) {
         return leader.continuity().isAnyBroken() ? PROVED : null;
     }

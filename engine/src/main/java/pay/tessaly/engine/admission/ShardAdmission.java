@@ -83,9 +83,8 @@ public final class ShardAdmission {
     }
 
     public @Nullable Answer checkout(String id, Order order, GatewayBudget gateway) {
-        Answer loss = LostCommits.refusalOfCheckout(leader, id);
-        if (loss != null || redeem(id)) {
-            return loss;
+        if (redeem(id)) {
+            return null;
         }
         if (!order.needsCard()) {
             return admitWithoutCalls(true);

@@ -26,6 +26,7 @@ import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.GatewayCall;
@@ -53,6 +54,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     final @Nullable Recovery recovery;
 
     final Watches watches;
+    private final LossScreen losses;
     private final StepMeters.Commits commits;
     private boolean ended;
 
@@ -60,6 +62,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         this.context = context;
         this.leader = leader;
         this.sagas = sagas;
+        losses = new LossScreen(leader, sagas);
         Reactor reactor = context.reactor();
         barrier = new BackupBarrier(
                 reactor.loop(),
@@ -101,6 +104,16 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         return ref.kind() == OperationRef.Kind.AUTHORIZATION && calls.isLookingUp(ref.owner())
                 ? new Decision.AnswerNow(Answer.unavailable("the checkout is being looked up after a restore"))
                 : new Decision.AnswerOnceCommitted(OK);
+    }
+
+    @Override
+    public @Nullable Answer lossAgainstCommand(PartTag tag, Decoder command) {
+        return losses.refusalOfCommand(tag, command);
+    }
+
+    @Override
+    public @Nullable Answer lossAgainstQuery(PartTag tag, Decoder query) {
+        return losses.refusalOfQuery(tag, query);
     }
 
     /** Answers the queries that only this kind of shard knows. */
@@ -155,7 +168,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 () -> order == null
                         ? admitNewTransfer(key)
                         : placement.admit(key, order, sagas.level()).refusal());
-        return refusal != null ? refusal : Answer.ok(Verdict.NOT_FOUND::writeReply);
+        return refusal instanceof Answer.Refused ? refusal : Answer.ok(Verdict.NOT_FOUND::writeReply);
     }
 
     @Override
@@ -173,7 +186,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         if (query instanceof Query.Find find) {
             Answer doubt = find.until() == Query.Until.KNOWN ? calls.refusalUnlessKnown(find.key()) : null;
             Answer loss = LostCommits.refusalIfPossible(leader);
-            if (loss != null && sagas.find(find.key()) == null) {
+            if (loss != null && sagas.show(find.key()) == Verdict.NOT_FOUND) {
                 reply.accept(loss);
             } else if (doubt == null) {
                 watches.answer(find, reply);

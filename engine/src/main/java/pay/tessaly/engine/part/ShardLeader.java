@@ -146,6 +146,10 @@ public final class ShardLeader implements LeaderRole {
                 || leader.continuity().isImminent()) {
             return new Decision.AnswerNow(notServing());
         }
+        Answer loss = duties.sagas().lossAgainstCommand(tag, body);
+        if (loss != null) {
+            return new Decision.AnswerNow(loss);
+        }
         state.history().startCommand();
         Decision decision = exists(tag) ? duties.of(tag).admit(body) : new Decision.AnswerNow(tooNew(tag.since()));
         return state.history().hasGathered() ? enclosing(decision, command) : decision;
@@ -164,15 +168,22 @@ public final class ShardLeader implements LeaderRole {
     @Override
     public void read(Decoder query, Consumer<Answer> reply) {
         followPromotion();
+        boolean takesAnyPast = AnyPast.take(query);
         if (duties == null) {
             reply.accept(notServing());
         } else if (Coverage.starts(query) && !Coverage.read(query).holdsAt(shard, state.ownership())) {
             reply.accept(Answer.unavailable("a shard is being split"));
         } else {
             PartTag tag = PartTag.take(query);
+            // A child that is filling shows nothing of its own.
+            Answer loss = takesAnyPast || state.ownership().isFilling()
+                    ? null
+                    : duties.sagas().lossAgainstQuery(tag, query);
             // Other shards get the feeds through this one, and need them to settle their own doubts.
             if (leader.continuity().isImminent() && tag != PartTag.RECONCILIATION) {
                 reply.accept(sendAgain);
+            } else if (loss != null) {
+                reply.accept(loss);
             } else if (exists(tag)) {
                 duties.of(tag).read(query, reply);
             } else {

@@ -7,6 +7,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.BookedOperations;
+import pay.tessaly.engine.part.AnyPast;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -40,7 +41,8 @@ public record JournalCaptures(Reactor reactor, int gateways) implements BookedOp
         }
 
         void read(int ledger, long position) {
-            var query = new Query.JournalBetween(period, position, PAGE_ENTRIES);
+            var query =
+                    AnyPast.of(reactor.view().placement(), new Query.JournalBetween(period, position, PAGE_ENTRIES));
             reactor.router().read(ledgers.get(ledger).id(), query, 0, answer -> {
                 if (answer instanceof Answer.Ok ok) {
                     take(JournalPage.read(Reply.valueOf(ok.body())), ledger);

@@ -11,6 +11,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.BookedOperations;
+import pay.tessaly.engine.part.AnyPast;
 import pay.tessaly.engine.part.Coverage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Challenge;
@@ -80,7 +81,7 @@ public record OpenHolds(Reactor reactor) implements BookedOperations {
         }
 
         private void read(int shard, Encodable query, Consumer<Decoder> taker) {
-            reactor.router().read(shard, query, 0, answer -> {
+            reactor.router().read(shard, AnyPast.of(placement, query), 0, answer -> {
                 if (answer instanceof Answer.Ok ok) {
                     taker.accept(Reply.valueOf(ok.body()));
                 } else {

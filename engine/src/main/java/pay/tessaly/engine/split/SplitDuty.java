@@ -48,7 +48,7 @@ public final class SplitDuty implements Duty {
 
     /**
      * An outbox shares one stream at most, so a child first sees its parent's entries posted. And a child waits for no lease of
-     * its parent's, so no earlier leader's may be left.
+     * its parent's, so no earlier leader's may be left. Nor does it look for commits that its parent has lost.
      */
     private @Nullable Answer admitGive(int child, HashSlice slice) {
         if (ownership.heir(child) != null) {
@@ -56,6 +56,7 @@ public final class SplitDuty implements Duty {
         }
         if (!slice.equals(ownership.slice().given())
                 || state.orchestrator.outbox().isSharing()
+                || stint.continuity().isWatched()
                 || stint.earlierLeaseLeftMs() > 0) {
             return Answer.unavailable("the shard can't be split yet");
         }

@@ -30,7 +30,7 @@ public record ChargebackAllocation(
         return checkout + MARK + operation + (Challenges.isStep(operation) ? "\n" : "");
     }
 
-    static boolean isKey(String key) {
+    public static boolean isKey(String key) {
         return key.startsWith(MARK, key.indexOf('#'));
     }
 

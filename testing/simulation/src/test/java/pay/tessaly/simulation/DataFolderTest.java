@@ -11,6 +11,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
@@ -60,6 +61,7 @@ class DataFolderTest {
                         .status())
                 .isEqualTo(409);
 
+        world.gateway().intercept(_ -> null);
         world.gateway().setWeather(Weather.INSTANT);
         world.time().passMs(30_000);
         for (int number = 0; number < OPEN; number++) {
@@ -150,10 +152,10 @@ class DataFolderTest {
         stored.writeInto(RELEASES);
     }
 
-    /** The gateway is a new one, and stays out of reach. No request of the open checkouts had reached the old one. */
+    /** The gateway is a new one, and no write reaches it. No request of the open checkouts had reached the old one. */
     private static World startOn(Path release) throws IOException {
         World world = new World(new Timeline(2, null), SHAPE);
-        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        world.gateway().intercept(request -> request.method().equals("GET") ? null : Response.NO_ANSWER);
         world.time().passMs(60_000);
         StoredFiles.read(release).startOnDataFolders(world);
         return world;

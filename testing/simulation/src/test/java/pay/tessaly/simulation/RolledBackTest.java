@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashRange;
+import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.fault.FalseDeath;
 import pay.tessaly.simulation.fault.Probe;
@@ -28,6 +34,7 @@ class RolledBackTest {
     static final String HOLD = Probe.CHECKOUT.replaceFirst("\\{", "{\"capture\": \"manual\", ");
 
     private static final String SALE = "/v1/checkouts/sale";
+    private static final String BALANCE = "/v1/accounts/seller:probe:payable?currency=GBP";
     private static final String PAYOUTS = "/v1/sellers/probe/payouts/";
     private static final String PAYOUT = "{\"currency\": \"GBP\", \"amount\": 90}";
 
@@ -139,12 +146,16 @@ class RolledBackTest {
         assertThat(world.gateway().operations()).hasSize(operations);
     }
 
-    @Test
-    void anOperatorCanAcceptTheLossAtOneNode() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOperatorCanAcceptTheLossAtOneNode(boolean isFeedDown) {
         List<MemoryDisk> old = copyAfterASale();
         trade(world.machine("n0"));
+        if (isFeedDown) {
+            stopTheFeed();
+        }
         restartOn(old);
-        time.passMs(10_000);
+        time.passMs(isFeedDown ? 70_000 : 10_000);
 
         Machine one = world.machine("n1");
         one.kill();
@@ -156,23 +167,116 @@ class RolledBackTest {
         assertThat(world.placement().orElseThrow().settings()).containsKey("paused/payouts");
     }
 
-    @Test
-    void whileTheFeedIsDownOnlyPayoutsAndDenialsWait() {
-        List<MemoryDisk> own = copyAfterASale();
-        world.gateway()
-                .intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
-        restartOn(own);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noStatusOrBalanceGoesBack(boolean isFeedDown) {
+        copyAfterASale();
+        world.client().await("PUT", SALE + "?wait=9&until=authorized", HOLD);
+        time.passMs(3000);
+        List<MemoryDisk> old = copy();
+        world.client().await("POST", SALE + "/capture?wait=9", "");
+        world.client().await("PUT", SALE + "0/refunds/r?wait=9", "{\"seller\": \"probe\", \"amount\": 5}");
+        if (isFeedDown) {
+            stopTheFeed();
+        }
+        restartOn(old);
 
-        assertThat(world.client()
-                        .await("PUT", SALE + "1?wait=9", Probe.CHECKOUT)
-                        .text("status"))
-                .isEqualTo("completed");
+        assertThat(List.of(SALE, SALE + "0", SALE + "0/refunds", "/v1/events", BALANCE))
+                .allSatisfy(
+                        path -> assertThat(statusesOf(world, "GET", path, "")).containsExactly(503));
+        assertThat(statusesOf(world, "PUT", SALE, HOLD)).containsExactly(503);
+        assertThat(statusesOf(world, "POST", SALE + "/cancel", "")).containsExactly(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSplitLetsNoChildDenyWhatItsParentHasLost(boolean isFeedDown) {
+        List<MemoryDisk> old = copyAfterASale();
+        List<String> lost = IntStream.range(1, 9).mapToObj(each -> SALE + each).toList();
+        lost.forEach(sale -> world.client().await("PUT", sale + "?wait=9", Probe.CHECKOUT));
+        if (isFeedDown) {
+            stopTheFeed();
+        }
+        restartOn(old);
+        world.client().await("PUT", "/v1/cluster/checkout-shards", "{\"count\": 2}");
+        time.passMs(30_000);
+
+        assertThat(lost)
+                .allSatisfy(
+                        sale -> assertThat(statusesOf(world, "GET", sale, "")).containsExactly(503));
+    }
+
+    @Test
+    void whileTheFeedIsDownEverythingWaits() {
+        List<MemoryDisk> own = copyAfterASale();
+        stopTheFeed();
+        restartOn(own);
+        time.passMs(5000);
+
+        assertThat(statusesOf(world, "PUT", SALE + "1", Probe.CHECKOUT)).containsExactly(503);
         assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(503);
         assertThat(statusesOf(world, "PUT", PAYOUTS + "p", PAYOUT)).containsExactly(503);
 
         world.gateway().intercept(_ -> null);
         assertThat(world.client().await("PUT", PAYOUTS + "p?wait=9", PAYOUT).text("status"))
                 .isEqualTo("paid");
+    }
+
+    /** It still gets the feed, and stays in office for a while since its followers have been slow. */
+    @Test
+    void aDeposedLeaderTakesNoSaleOfItsSuccessorForALoss() {
+        restartOn(copyAfterASale());
+        world.gateway().setWeather(Weather.INSTANT);
+        time.passMs(9000);
+        Machine deposed = world.machines().stream()
+                .filter(each -> each.leads(1))
+                .findFirst()
+                .orElseThrow();
+        List<Machine> others =
+                world.machines().stream().filter(each -> each != deposed).toList();
+        others.forEach(each -> each.delayLogWrites(3000));
+        world.client().call(deposed, "PUT", SALE + "1", Probe.CHECKOUT, _ -> {});
+        time.passMs(1000);
+        others.forEach(each -> each.delayLogWrites(0));
+        time.passMs(1800);
+        world.wires()
+                .censorWith((from, to, packet) -> Censor.without(
+                        packet,
+                        message -> (from == deposed || to == deposed)
+                                && message.type() == Message.Type.PEER
+                                && message.target() == 1));
+        world.client().await(others::getFirst, "PUT", SALE + "?wait=9", Probe.CHECKOUT);
+        time.passMs(1500);
+        assertThat(deposed.leads(1)).isTrue();
+        assertThat(time.passUntil(
+                        () -> deposed.node().view().health().report().fails(HealthReport.ROLLBACK_CHECK), 5000))
+                .isFalse();
+        world.wires().censorWith((_, _, packet) -> packet);
+        time.passMs(5000);
+
+        assertThat(statusesOf(world, "GET", BALANCE, "")).containsExactly(200);
+    }
+
+    @Test
+    void aShardThatIsWholeShowsAFullRefundBesideOneThatIsNot() {
+        world = new World(time, shape.withShards(2, 1));
+        IntFunction<String> onShard = shard -> IntStream.iterate(0, each -> each + 1)
+                .mapToObj(each -> "c" + each)
+                .filter(id -> HashRange.of(id, 2) == shard)
+                .map(id -> "/v1/checkouts/" + id)
+                .findFirst()
+                .orElseThrow();
+        String refund = onShard.apply(0) + "/full-refunds/all";
+        world.found();
+        world.client().await("PUT", onShard.apply(0) + "?wait=9", Probe.CHECKOUT);
+        world.client().await("PUT", refund + "?wait=9", "{}");
+        time.passMs(10_000);
+        List<MemoryDisk> old = copy();
+        world.client().await("PUT", onShard.apply(1) + "?wait=9", Probe.CHECKOUT);
+        restartOn(old);
+        time.passMs(10_000);
+
+        assertThat(statusesOf(world, "GET", refund, "")).containsExactly(200);
     }
 
     @Test
@@ -186,8 +290,7 @@ class RolledBackTest {
     @Test
     void oneNodeAtATimeRestartsWithoutTheFeed() {
         copyAfterASale();
-        world.gateway()
-                .intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
+        stopTheFeed();
         for (Machine each : world.machines()) {
             each.cutPower();
             each.start();
@@ -195,6 +298,11 @@ class RolledBackTest {
         }
 
         assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(404);
+    }
+
+    private void stopTheFeed() {
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
     }
 
     private List<MemoryDisk> copyAfterASale() {
@@ -215,8 +323,7 @@ class RolledBackTest {
     private void assertRefusals() {
         assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(503);
         assertThat(statusesOf(world, "PUT", PAYOUTS + "second", PAYOUT)).containsExactly(503);
-        assertThat(statusesOf(world, "GET", "/v1/accounts/seller:probe:payable?currency=GBP", ""))
-                .containsExactly(503);
+        assertThat(statusesOf(world, "GET", BALANCE, "")).containsExactly(503);
         assertThat(world.client().get("/v1/cluster").toString()).contains("lack payments that a gateway has settled");
     }
 

@@ -1,11 +1,14 @@
 package pay.tessaly.simulation.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.health.HealthReport;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -144,10 +147,33 @@ public final class DeadPeer implements Scenario {
         time.count("checkouts lost by a forced start", Collections.frequency(beforeTheReturn, 404));
     }
 
-    /** The gateway's feed shows what was lost, unless the third node has it after all. */
+    /** The gateway's feed must show what was lost, and raise no alarm if the third node has it all after all. */
     private void acceptAnyLoss() {
         time.passMs(MINUTE_MS / 2);
-        if (third.node().view().health().report().fails(HealthReport.ROLLBACK_CHECK)) {
+        List<Integer> answers = new ArrayList<>();
+        for (int number = 0; number < SAVES; number++) {
+            world.client().call(third, "GET", "/v1/checkouts/lost" + number, "", reply -> answers.add(reply.status()));
+        }
+        time.passMs(SERVING_MS);
+        boolean isAlarmed = third.node().view().health().fails(HealthReport.ROLLBACK_CHECK);
+        boolean isLost = IntStream.range(0, SAVES).anyMatch(number -> !isStored("lost" + number));
+        Violation.unless(
+                isAlarmed == isLost
+                        && answers.contains(503) == isLost
+                        && List.of(200, 503).containsAll(answers),
+                "lost: %s, alarm: %s, reads: %s",
+                isLost,
+                isAlarmed,
+                answers);
+        if (isLost) {
+            world.client()
+                    .call(
+                            third,
+                            "PUT",
+                            "/v1/sellers/probe/payouts/p",
+                            "{\"currency\": \"GBP\", \"amount\": 1}",
+                            reply -> Violation.unless(reply.status() == 503, "a payout after the loss got %s", reply));
+            time.passMs(SERVING_MS);
             time.count("forced starts whose loss the feed showed", 1);
             third.kill();
             third.acceptDataLoss(true);
@@ -155,6 +181,12 @@ public final class DeadPeer implements Scenario {
             time.passMs(2 * SERVING_MS);
             world.client().await("POST", "/v1/intake/checkouts/resume", "");
         }
+    }
+
+    private boolean isStored(String checkout) {
+        return world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).stream()
+                .anyMatch(shard ->
+                        requireNonNull(third.inspect(shard.id())).history().find(checkout) != null);
     }
 
     private void save(String name) {

@@ -2,6 +2,8 @@ package pay.tessaly.simulation.finance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -9,6 +11,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
 
 /** A run divides a balance of 2500. The first gateway's 1500 are with the bank, and the second's 1000 have yet to start. */
 class DividedRunTest {
@@ -68,9 +72,11 @@ class DividedRunTest {
     void theRestWaitsWhilePayoutsAreStopped(String stop, String body, String go) {
         shop.call(stop.split(" ", -1)[0], stop.split(" ", -1)[1], body);
         letTheBankPay();
-        // After a restart of all nodes, payouts also wait for a feed that is too slow to read.
-        shop.gateway(1).setWeather(Weather.INSTANT);
         shop.restartAll();
+        assertThat(shop.payoutsAt(2)).isEmpty();
+        // Until its feed can be read, they would wait even if the stop had been forgotten.
+        shop.gateway(1).setWeather(Weather.INSTANT);
+        letTheBankPay();
         assertThat(shop.payoutsAt(2)).isEmpty();
         shop.call(go.split(" ", -1)[0], go.split(" ", -1)[1], "");
         shop.time.passMs(5000);
@@ -80,13 +86,37 @@ class DividedRunTest {
     @Test
     @ExpectedToFail(value = "slow-feed-holds-all-payouts-after-restart", withExceptions = AssertionError.class)
     void theRestGoesOnAfterARestartThoughAnotherGatewayIsSlow() {
+        shop.call("POST", "/v1/intake/payouts/pause", "");
         letTheBankPay();
         shop.restartAll();
-        shop.sell(2, "other", 700);
-        shop.startRun("later");
+        shop.call("POST", "/v1/intake/payouts/resume", "");
         shop.time.passMs(5000);
 
-        assertThat(shop.run("later")).isEqualTo("completed 700");
+        assertThat(shop.payoutsAt(2)).containsExactly(1000L);
+    }
+
+    /** The nodes have the disks of the last test, and get the same answers. So no rule can pass both. */
+    @Test
+    void butNotIfThatOneHasPaidItInWritesThatWereLost() {
+        shop.call("POST", "/v1/intake/payouts/pause", "");
+        letTheBankPay();
+        Map<Machine, MemoryDisk> copies = new LinkedHashMap<>();
+        shop.world.machines().forEach(each -> copies.put(each, each.disk().copy()));
+        shop.gateway(1).setWeather(Weather.INSTANT);
+        shop.call("POST", "/v1/payout-runs/r/cancel", "");
+        shop.call("POST", "/v1/intake/payouts/resume", "");
+        letTheBankPay();
+        shop.sell(1, "other", 1000);
+        shop.call("PUT", "/v1/sellers/s/payouts/p?wait=9", "{'currency':'USD','amount':1000,'gateway':'gateway-1'}");
+        assertThat(shop.payoutsAt(1)).containsExactly(1500L, 1000L);
+        shop.keepPending(1);
+
+        copies.forEach(Machine::replaceDisk);
+        shop.restartAll();
+        shop.call("POST", "/v1/intake/payouts/resume", "");
+        letTheBankPay();
+
+        assertThat(shop.payoutsAt(2)).isEmpty();
     }
 
     @Test
