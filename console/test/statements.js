@@ -61,6 +61,43 @@ export function statementTests() {
     assert.equal(await page.getByRole("button", { name: "Take over" }).count(), 1);
   });
 
+  test("statement: a chargeback of what was refunded offers nothing", async () => {
+    await sell("gone-twice", { currency: "PLN" });
+    await api("PUT", "/v1/checkouts/gone-twice/full-refunds/all?wait=60", {});
+    await whileDisputed("gone-twice", 1000, async () => {
+      await visit("chargebacks?type=chargeback&seller=gone-twice");
+      await page.getByRole("cell", { name: "The seller bears nothing" }).waitFor();
+    });
+  });
+
+  test("statement: a card that was charged back isn't promised a part of a refund", async () => {
+    const legs = [{ seller: "cardless", amount: 1000, funding: [{ source: "gifts", amount: 400 }] }];
+    await sell("cardless", { currency: "PLN", legs });
+    await whileDisputed("cardless", 600, async () => {
+      await visit("checkouts/cardless");
+      await press("Give back all");
+      await page.getByRole("dialog").getByText("What was charged back comes off the card's part").waitFor();
+      await press("Close");
+    });
+  });
+
+  test("statement: a leg that waits for its capture isn't said to have nothing left", async () => {
+    await sell("waiting-leg", { currency: "PLN", capture: "manual" }, 0);
+    await visit("checkouts/waiting-leg");
+    await page.getByRole("button", { name: "Capture leg" }).waitFor();
+    assert.equal(await page.getByText(/0\.00 left/).count(), 0);
+    await api("POST", "/v1/checkouts/waiting-leg/cancel?wait=60");
+  });
+
+  test("statement: a checkout that a restore may have lost says so", async () => {
+    await page.route("**/v1/checkouts/mislaid/timeline", (route) =>
+      route.fulfill({ status: 404, json: { code: "maybe_lost" } }),
+    );
+    await visit("checkouts/mislaid");
+    await page.getByText("A restore may have lost this checkout").waitFor();
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
   test("statement: the overview names what stops payments", async () => {
     await alter("/v1/overview", (now) => {
       const [first] = now.gateways;
@@ -99,4 +136,15 @@ export function statementTests() {
     await see("The last day is before the first");
     assert.equal(await page.getByLabel("Last day").inputValue(), "2030-01-01");
   });
+}
+
+/** The dispute is won afterwards, since later tests expect no break. @param {string} id @param {number} amount @param {() => Promise<void>} look */
+async function whileDisputed(id, amount, look) {
+  const { operations } = await api("GET", `/v1/checkouts/${id}/timeline`);
+  await simulate("chargebacks", { operation: operations[1].gateway_operation, amount });
+  await until(`/v1/checkouts/${id}`, ({ charged_back }) => charged_back === amount);
+  await look();
+  const [fact] = (await api("GET", `/v1/late-facts?order=newest&seller=${id}`)).late_facts;
+  await simulate("chargeback-reversals", { operation: fact.gateway_operation });
+  await until(`/v1/checkouts/${id}`, (now) => now.id && !now.charged_back);
 }

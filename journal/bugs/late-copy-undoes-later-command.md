@@ -23,6 +23,7 @@ the order itself, which covers the way from the node to the directory.
 
 **Open** for a call without the headers. A late copy of a resume has the bytes of a new resume, and comes at the same moment,
 so waiting shows nothing. `LateCopiesTest.aLateCopyWithoutARequestIdUndoesNothing` is expected to fail.
+The headers guard only the directory's settings. A release of a payout hold that got 404 can, as a late copy, release a hold that was placed under its id since.
 
 **Cost.** Two optional headers, and one more round trip for each administrative change. The version counts once all nodes run 0.6.
 

@@ -30,7 +30,7 @@ export const tenders = ({ funding, card_amount }, currency) =>
 /**
  * Who pays or gets some of these legs' money, as a sentence. It is empty if that is the card alone.
  *
- * @type {(legs: (Funded & {amount: number})[], amount: number, currency: string) => string}
+ * @type {(legs: (Funded & {amount: number, charged_back?: number})[], amount: number, currency: string) => string}
  */
 export function division(legs, amount, currency) {
   const whole = legs.reduce((all, leg) => all + leg.amount, 0);
@@ -42,6 +42,9 @@ export function division(legs, amount, currency) {
   }
   if (parts.size === 1) {
     return "";
+  }
+  if (legs.some((leg) => leg.charged_back)) {
+    return `goes back to those of ${[...parts.keys()].join(" and ")} that have something left. What was charged back comes off the card's part.`;
   }
   // What a part gives each depends on the leg's earlier refunds and chargebacks, so no figure is guessed.
   return amount === whole

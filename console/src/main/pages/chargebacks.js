@@ -82,10 +82,14 @@ async function whySettled(chargeback) {
   if (isWon(chargeback, facts)) {
     return "Won";
   }
-  if (!legs.find((leg) => nameOf(leg) === nameOf(chargeback))?.charged_back) {
+  const leg = legs.find((each) => nameOf(each) === nameOf(chargeback));
+  if (!leg?.charged_back) {
     return facts.some((fact) => fact.type === "chargeback_reversal") ? "Won" : "The seller bears nothing";
   }
-  return moved ? `${money(moved.fee + moved.tax + moved.platform_share, currency)} was taken over` : "";
+  if (moved) {
+    return `${money(moved.fee + moved.tax + moved.platform_share, currency)} was taken over`;
+  }
+  return (leg.refunded ?? 0) >= (leg.capture ?? leg).amount ? "The seller bears nothing" : "";
 }
 
 /** @param {LateFact} fact */

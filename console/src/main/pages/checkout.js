@@ -69,7 +69,7 @@ function legStatus(leg, refunds, currency) {
     leg.capture && leg.capture.amount < leg.amount && h("div.quiet", {}, `reduced from ${money(leg.amount, currency)}`),
     refunded > 0 && h("div.quiet", {}, `${money(refunded, currency)} refunded`),
     chargedBack > 0 && h("div.quiet", {}, `${money(chargedBack, currency)} charged back`),
-    !isDropped(leg) && left < (leg.capture ?? leg).amount && h("div", {}, `${money(left, currency)} left`),
+    leg.status === "captured" && left < (leg.capture ?? leg).amount && h("div", {}, `${money(left, currency)} left`),
   ];
 }
 
@@ -151,7 +151,13 @@ export async function checkoutPage({ id, query }) {
     checkout = withLateFailures(await get(url`/v1/checkouts/${id}/timeline`));
   } catch (failure) {
     if (failure instanceof Problem && failure.status === 404) {
-      return searchPage(id, query);
+      const mayBeLost = failure.code === "maybe_lost";
+      return [
+        ...(mayBeLost
+          ? [notice("warn", "A restore may have lost this checkout", "Ask the gateway whether it was charged.")]
+          : []),
+        ...(await searchPage(id, query)),
+      ];
     }
     throw failure;
   }

@@ -75,7 +75,13 @@ export async function payoutsPage({ query }) {
       {},
       holdNotices(holds),
       paused &&
-        notice("warn", "New payouts are paused", ["An operator ends that with ", code("tpay resume payouts"), "."]),
+        notice("warn", "New payouts are paused", [
+          "An operator ends that with ",
+          code("tpay resume payouts"),
+          ", or after a restore with ",
+          code("tpay open-payouts"),
+          ".",
+        ]),
     ),
     section("Runs", null, runTable(await Promise.all(page.runs.map(withProgress)), paused), pager(page, query)),
     section("Schedules", null, scheduleTable(schedules)),

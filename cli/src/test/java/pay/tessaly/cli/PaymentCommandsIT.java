@@ -160,6 +160,14 @@ class PaymentCommandsIT {
     }
 
     @Test
+    void anUnnamedCaptureIsNotToldToBeRepeated() throws Exception {
+        tpay(0, BUY.formatted("halved", "tok_slow_capture", "s-23:1000 --manual"));
+        assertThat(tpay(3, "checkout capture halved --seller s-23 --amount 500 --wait 0"))
+                .contains("tpay checkout get halved");
+        assertThat(tpay(0, "checkout get halved --wait 90")).containsPattern("s-23 .* captured");
+    }
+
+    @Test
     void theExitStatusTellsDeclinedFromUnsettled() throws Exception {
         assertThat(tpay(1, BUY.formatted("no", "tok_decline", "s-3:100"))).contains("authorization_declined");
         assertThat(tpay(3, BUY.formatted("slow", "tok_stuck_capture", "s-3:100 --wait 1")))

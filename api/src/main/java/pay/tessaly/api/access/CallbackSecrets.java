@@ -150,10 +150,12 @@ public final class CallbackSecrets {
         };
         new DirectoryWrites(exchange).revise(SETTING, rotated, () -> {
             LOG.info("the key {} rotated the webhook secret", exchange.keyName());
-            long savedUntilMs = Long.parseLong(settingIn(exchange.placement()).split(" ", -1)[2]);
+            String[] saved = settingIn(exchange.placement()).split(" ", -1);
+            long savedUntilMs = Long.parseLong(saved[2]);
             Runnable answer = () -> exchange.json(
                     200, json -> json.writeStringProperty("previous_valid_until", Json.time(savedUntilMs)));
-            if (untilMs == wallMs) {
+            // A secret that now overlaps may have pushed an older one out.
+            if (untilMs == wallMs || !saved[1].equals(NONE)) {
                 exchange.onceOldSettingsExpire(answer);
             } else {
                 exchange.onceOldSettingsCannotLast(answer);

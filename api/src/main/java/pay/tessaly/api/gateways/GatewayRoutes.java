@@ -88,8 +88,10 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
             }
             return settings;
         };
-        (isIdle ? DirectoryWrites.unaudited(exchange) : new DirectoryWrites(exchange))
-                .step(GatewayEntry.PREFIX)
+        // Copies of a request may differ in whether a retirement is due, so its first write has one id either way.
+        (isIdle
+                        ? DirectoryWrites.unaudited(exchange).step("idle")
+                        : new DirectoryWrites(exchange).step(GatewayEntry.PREFIX))
                 .revise(Retirement.WITH_GATEWAYS, changes, () -> {
                     GatewayEntry saved = find(exchange);
                     LOG.info(

@@ -52,7 +52,7 @@ record Retirement(Exchange exchange, int place) {
     void run(GatewayEntry.State state, Runnable ifIdle) {
         findWork(
                 () -> new DirectoryWrites(exchange)
-                        .step("shut")
+                        .step(GatewayEntry.PREFIX)
                         .revise(
                                 WITH_GATEWAYS,
                                 placement -> shut(placement, state),

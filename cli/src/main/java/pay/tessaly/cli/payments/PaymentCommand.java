@@ -64,7 +64,8 @@ abstract class PaymentCommand extends RemoteCommand {
                 .asString();
         if (status.equals("capturing")) {
             throw CommandFailure.unsettled(
-                    "the capture is saved, and still under way. Run the same command to wait more");
+                    "the capture is saved, and still under way. Follow it with `tpay checkout get "
+                            + checkout.path("id").asString() + '`');
         }
         if (!status.equals(wanted)) {
             throw new CommandFailure("the leg of " + seller + " is " + status);

@@ -106,6 +106,18 @@ class LateCopiesTest {
         assertThat(answer(send("n1", first, "one", seen)).status()).isEqualTo(412);
     }
 
+    @Test
+    void aCopyOfARetirementThatWasNotDueRetiresNothing() {
+        String retire = "PUT /v1/gateways/gateway-1 {'state':'retired'}";
+        json(answer(send("n0", retire, "")));
+        json(answer(send("n0", retire, "one")));
+        json(answer(send("n0", retire.replace("retired", "active"), "")));
+
+        answer(send("n0", retire, "one"));
+        assertThat(world.client().get("/v1/gateways/gateway-1").path("state").asString())
+                .isEqualTo("active");
+    }
+
     private static String versionOffered(Response refusal) {
         assertThat(refusal.status()).isEqualTo(412);
         return requireNonNull(refusal.headers().get("tpay-settings-version"));

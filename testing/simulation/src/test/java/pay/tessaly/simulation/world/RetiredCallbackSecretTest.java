@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Shard;
@@ -86,6 +87,24 @@ class RetiredCallbackSecretTest {
             statuses.add(callBack("n2", RETIRED));
         }
         assertThat(statuses).containsOnly(503, 401);
+    }
+
+    @Test
+    void stopsAtACutOffNodeOnceASecondRotationIsAnswered() {
+        rotate(3600);
+        time.passMs(30_000);
+        Machine office = world.machines().stream()
+                .filter(each -> each.leads(Shard.DIRECTORY_ID))
+                .findFirst()
+                .orElseThrow();
+        Machine apart = world.machine(office.name().equals("n0") ? "n1" : "n0");
+        var _ = world.wires().add(new Wires.Trouble(Set.copyOf(world.machines()), Set.of(apart), 1, 0, false));
+
+        assertThat(world.client()
+                        .await(() -> office, "PUT", "/v1/gateway/webhook-secret", "{\"secret\": \"whsec_AAAAAAAA\"}")
+                        .status())
+                .isEqualTo(200);
+        assertThat(callBack(apart.name(), RETIRED)).isEqualTo(503);
     }
 
     @Test
