@@ -108,9 +108,8 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
     /** Returns whether a restore has booked the waiting part, as the lost cluster made it. It then counts as started. */
     private boolean adopt(long nowMs, Effects effects) {
         Divided parts = sweep.partsOf(seller);
-        if (!(payer.find(Saga.key(seller, parts.payoutId())) instanceof Payout made)
-                || !made.requester().key().isEmpty()
-                || !made.currency().equals(sweep.currency())) {
+        Payout made = madeByLostCluster(parts.payoutId());
+        if (made == null) {
             return false;
         }
         long rest = Draw.sum(parts.later()) - made.amount();
@@ -124,6 +123,41 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
         sweep.waiting.remove(seller);
         sweeps.settled(made, nowMs, effects);
         return true;
+    }
+
+    /**
+     * Returns whether a restore has booked payouts that the run, as first made, gave a seller whom it hasn't reached yet. They count as its own,
+     * unless one is pending, which would hold its schedule up.
+     *
+     * @param due what is payable now, which is left to the next run
+     */
+    boolean adoptAll(long due, long nowMs, Effects effects) {
+        String id = Run.PAYOUT_PREFIX + sweep.run;
+        Payout last = madeByLostCluster(id);
+        if (last == null) {
+            return false;
+        }
+        long earlier = 0;
+        for (Payout next; last.step().hasSucceeded() && (next = madeByLostCluster(Run.payoutAfter(id))) != null; ) {
+            earlier += last.amount();
+            last = next;
+            id = Run.payoutAfter(id);
+        }
+        if (!last.isFinal()) {
+ return false;
+ }
+        long rest = Math.max(0, due - (last.step().isDeclined() ? last.amount() : 0));
+        sweep.pending.add(seller);
+        sweep.progress.count(Fate.PENDING, earlier + last.amount() + rest);
+        sweep.progress.payPart(earlier);
+        plan(new Divided(id, List.of(), rest, rest > 0 ? Fate.ID_TAKEN : Fate.PAID));
+        sweeps.settled(last, nowMs, effects);
+        return true;
+    }
+
+    private @Nullable Payout madeByLostCluster(String payoutId) {
+        String key = Saga.key(seller, payoutId);
+        return payer.find(key) instanceof Payout made && made.requester().key().isEmpty() && made.currency().equals(sweep.currency()) ? made : null;
     }
 
     /** Gives up all parts that have yet to start. */

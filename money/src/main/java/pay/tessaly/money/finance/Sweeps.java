@@ -173,10 +173,11 @@ public final class Sweeps implements Encodable {
     private void examine(
             Sweep sweep, SellerAccounts accounts, FinanceCommand.Advance step, long nowMs, Effects effects) {
         long amount = dueTo(accounts, sweep.terms);
-        if (amount == 0) {
+        String seller = accounts.seller();
+        boolean wasPaid = letsPartsWait() && accounts.currency().equals(sweep.currency()) && parts(sweep, seller).adoptAll(amount, nowMs, effects);
+        if (wasPaid || amount == 0) {
             return;
         }
-        String seller = accounts.seller();
         String id = Run.PAYOUT_PREFIX + sweep.run;
         if (holds.stop(seller)) {
             sweep.progress.count(Fate.HELD, amount);

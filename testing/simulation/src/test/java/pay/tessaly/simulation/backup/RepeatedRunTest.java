@@ -56,6 +56,26 @@ class RepeatedRunTest {
     }
 
     @Test
+    void itsSummaryCountsThePayoutsOfItsFirstMaking() {
+        shop.sell("first", "a", "b");
+        shop.backUp();
+        run("monday");
+        shop.restoreAndPromote();
+        shop.steps.await("can_resume");
+        shop.steps.require("book", "");
+        shop.steps.resume("{}");
+        shop.sell("second", "a", "c");
+        run("monday");
+
+        JsonNode summary = shop.world.client().get("/v1/payout-runs/monday");
+        assertThat(shop.world.client().get("/v1/payout-runs/monday/payouts").path("payouts")).hasSize(3);
+        assertThat(summary.path("status").asString()).isEqualTo("completed");
+        assertThat(summary.at("/paid/amount").asLong()).isEqualTo(3000);
+        assertThat(summary.at("/id_taken/amount").asLong()).isEqualTo(1000);
+        assertThat(summary.at("/pending/amount").asLong()).isZero();
+    }
+
+    @Test
     void aNewRunsRejectedPayoutFailsOnceTheRestoreIsFinished() {
         shop.sell("first", "a");
         shop.backUp();
