@@ -7,7 +7,7 @@
 **Cause.** A refund held its place for 100 ms before its commit, and 200 ms after. Both faded before the first refusal was counted, and the waiting requests took the room.
 
 **What failed.** Longer fades. At 500 and 1,500 ms it still took 123: the first limit that is learned counts on 50 calls a second, and it lifted the window. Now only a declared rate does. One busy run then took 63, so the window became 33.
-But 500 ms had payouts beyond a balance, which open no call, refused after a failover, and it went back to 200. No time is right for both, since a fade guesses at what the leader knows.
+But 500 ms had payouts beyond a balance, which open no call, refused after a failover, and it went back to 200. The bug was then back: two runs on busy CPUs took 53 and 58, and ended after 62 and 67 s. No time is right for both, since a fade guesses at what the leader knows.
 The window was also a second slow start beside the first, with counts of its own, and both the API and the router sat it out by matching its text.
 
 **Fix.** There is one slow start, and its counts are exact.

@@ -18,4 +18,9 @@ Only the program or the operator can know. So they now send an era that the prog
 Never taking one up was the stricter choice, but an unchanged program could then never sell again. The cost is that it sells nothing between the resume and that command. `ErasTest.aNewProcessClaimsNoEraUntilTheRestoreIsFinished` shows it.
 The simulation's client had followed every refusal too, which hid the rule from all suites. It now keeps each request in the era of its first attempt.
 
+**It stays open** if that word is false: after the finish, a new process of a program that saves no era repeats an order that had been rejected. Its call of the client is the same as for a new order, the process has no memory,
+and neither the cluster nor the gateway has a trace. So whatever refuses it refuses every order of that program, and of the commands, for good. That is no wait, since no fact is still to come: programs that were written for 0.5 would be broken by a restore.
+Any switch that let them sell again would be the same word, given elsewhere. A program that names its era is safe, and so is any client that sends no header. `ErasTest.norForAnothersOldIdAfterwards` is expected to fail,
+and `aNewPaymentIsMadeThoughItsFirstAttemptFails` is its twin, with a new id.
+
 **With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. A rejection is shown only once it is stored, so a repeat gets the same answer: `TakeOverTest.aRejectedOrderIsNotCharged`.

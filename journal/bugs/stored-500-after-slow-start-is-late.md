@@ -20,6 +20,8 @@ That operation has no row, and no read shows it before S + 30 s. Money is to mov
 | Find out without a profile whether the adapter closes keys | [Built](default-profile-promises-bounds.md). One written for 0.4 or earlier answers 404, and is where it was |
 | Ask whether the key is used, by sending a bad body | An unused key rejects that too |
 | Ask that with a good body that has one more label. A 422 shows that an earlier leader's copy stored the 500 | That copy may have run 30 s after it was sent, which is within its bound. A search that lags 30 s then shows it after 60 s. So no question ends a call that was sent just before the crash in time |
+| Require an adapter that closes keys, or take no new key without one | The first pays nobody at an adapter that follows the manual. The second leaves this payment open for good |
+| Start faster, or ask before there is a leader | The slow start is the fault itself, and any gain is lost to one that is slower by as much. An unfenced copy could also follow another leader's proof |
 | Wait 18 s in place of 34 if the call is inherited | **Built, and taken out.** The open test passes, and `oneThatWasHeldUpAndStaysPendingBehindALaggingSearchIsMadeOnce` pays twice |
 
 **Test.** `GivenUpCallsTest.aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime` is expected to fail. The test of that name in `ClosedKeysTest` passes, 10 s after the nodes start.

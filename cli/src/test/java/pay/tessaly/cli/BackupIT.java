@@ -158,7 +158,7 @@ class BackupIT {
                 .contains("Payouts are open");
 
         String name = insist(admin, "GET", "/v1/cluster", "").path("cluster").asString();
-        List<String> lines = List.of("", "another:a:unlisted::1", name + ":a:c-0::1", name + ":a:listed::1\r");
+        List<String> lines = List.of("", name + ":a:c-0::1", name + ":a:listed::1\r");
         Files.write(folder.resolve("holds.txt"), lines);
         assertThat(tpay(1, "recover", "--finish", "--holds=missing.txt", url)).contains("must be a readable file");
         assertThat(tpay(0, "recover", "--finish", "--holds=holds.txt", url))

@@ -28,6 +28,7 @@ import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.SpareHolds;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Trace;
@@ -42,6 +43,9 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
     private static final String PATH = "/v1/restore/holds";
     private static final int MAX_LISTED = 100;
     private static final long LIST_TIMEOUT_MS = 4000;
+
+    /** The id of the cluster whose operator has given the providers' whole lists. Each restore changes the id. */
+    private static final String LISTED_IN = "holds-listed-in";
 
     public List<Route> routes() {
         return List.of(
@@ -61,7 +65,10 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
         client.send(OpenHolds.request(links.flags().key(), after), LIST_TIMEOUT_MS, answer -> {
             client.close();
             exchange.run(() -> {
-                OpenHolds page = OpenHolds.in(answer);
+                boolean wasListed =
+                        idOf(exchange).equals(exchange.placement().settings().get(LISTED_IN));
+                OpenHolds page =
+                        wasListed && answer.status() == 404 ? new OpenHolds(List.of(), "") : OpenHolds.in(answer);
                 if (page == null || (!after.isEmpty() && page.next().equals(after))) {
                     String detail = "the gateway " + entry.name() + " doesn't list its open authorizations";
                     throw answer.status() == 404
@@ -84,6 +91,10 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
         });
     }
 
+    private static String idOf(Exchange exchange) {
+        return Long.toString(exchange.placement().clusterId());
+    }
+
     private static @Nullable OperationRef holdOf(Exchange exchange, String reference) {
         OperationRef ref = new References(exchange.placement().clusterName()).parse(reference);
         return ref != null && ref.kind() == OperationRef.Kind.AUTHORIZATION ? ref : null;
@@ -92,6 +103,11 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
     private void release(Exchange exchange) {
         requireFinished(exchange);
         Fields body = exchange.body(Set.of("references"));
+        if (!body.has("references")) {
+            exchange.configure(
+                    LISTED_IN, idOf(exchange), () -> exchange.onceSpread(() -> releaseFirst(exchange, List.of())));
+            return;
+        }
         List<OperationRef> refs = new ArrayList<>();
         for (String reference : body.texts("references")) {
             OperationRef ref = holdOf(exchange, reference);
@@ -193,8 +209,8 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
     }
 
     private static void requireFinished(Exchange exchange) {
-        if (RecoveryStage.of(exchange.placement()) != RecoveryStage.LIVE) {
-            throw new Problem(409, "not_reconciled", "run `tpay open-payouts` and `tpay recover --finish` first");
+        if (!PayoutGate.isFinishAsked(exchange.placement())) {
+            throw new Problem(409, "not_reconciled", "run `tpay recover --finish` first");
         }
         if (!RecoveryStage.hasOutwaited(exchange.placement())) {
             throw Problem.notFound("no restore of this cluster has lost history");

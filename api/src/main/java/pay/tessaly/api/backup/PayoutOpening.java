@@ -41,6 +41,8 @@ import pay.tessaly.money.saga.Transfer;
 /** The calls that open the {@link PayoutGate}. Each can be repeated. */
 public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gateways) {
     private static final int MAX_LISTED = 100;
+    private static final Set<OperationRef.Kind> LISTED_KINDS =
+            Set.of(OperationRef.Kind.PAYOUT, OperationRef.Kind.REFUND, OperationRef.Kind.REVERSAL);
 
     public List<Route> routes() {
         return List.of(
@@ -58,7 +60,7 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
         List<OperationRef> refs = new ArrayList<>();
         for (String reference : listed) {
             OperationRef ref = references.parse(reference);
-            if (ref == null || (ref.kind() != OperationRef.Kind.PAYOUT && ref.kind() != OperationRef.Kind.REFUND)) {
+            if (ref == null || !LISTED_KINDS.contains(ref.kind())) {
                 throw body.invalid(
                         "references[" + refs.size() + ']',
                         "must be that of a payout or refund of this cluster, as in " + references.cluster()
@@ -66,6 +68,8 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
             }
             refs.add(ref);
         }
+        // To the provider these are refunds. Their checkouts were never sold, and find them by themselves.
+        refs.removeIf(ref -> ref.kind() == OperationRef.Kind.REVERSAL);
         Runnable show = () -> exchange.json(200, json -> json.writeNumberProperty("booked", refs.size()));
         if (!isWaiting(exchange) && RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE) {
             throw Problem.notFound("this cluster isn't recovering from a restore");

@@ -221,7 +221,7 @@ calls:
   GET /v1/restore/holds:
     operationId: listOpenHolds
     summary: List this cluster's open authorizations at one gateway, once a restore is finished
-    description: An adapter that has no such list gives 409 `holds_unlisted`.
+    description: An adapter that has no such list gives 409 `holds_unlisted`, until the providers' lists have been sent.
     parameters:
       - {name: gateway, in: query, required: true, schema: {type: string}}
       - {name: after, in: query, schema: {type: string}}
@@ -565,9 +565,8 @@ schemas:
       next: {type: string}
   HoldReferences:
     type: object
-    required: [references]
     properties:
-      references: {type: array, minItems: 1, maxItems: 100, items: {type: string}}
+      references: {type: array, description: "Left out to say that the providers' whole lists have been sent.", minItems: 1, maxItems: 100, items: {type: string}}
   HoldsVoided:
     type: object
     required: [voided, left]

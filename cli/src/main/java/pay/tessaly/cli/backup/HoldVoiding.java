@@ -1,6 +1,7 @@
 package pay.tessaly.cli.backup;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import pay.tessaly.cli.remote.Remote;
 import tools.jackson.databind.JsonNode;
@@ -29,7 +30,14 @@ record HoldVoiding(Remote remote) {
         return voided;
     }
 
-    int of(List<String> references) throws InterruptedException {
+    /** Goes by the operator's list, which then stands in for that of any gateway that has none. */
+    int ofListed(List<String> references) throws InterruptedException {
+        int voided = of(references);
+        remote.call("POST", HOLDS, Map.of());
+        return voided;
+    }
+
+    private int of(List<String> references) throws InterruptedException {
         int voided = 0;
         for (List<String> some : references.stream()
                 .gather(Gatherers.windowFixed(REFERENCES_A_CALL))

@@ -56,8 +56,7 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
                     "either set " + OLD_KEYS + " to the revoked gateway keys, or give --old-nodes-destroyed");
         }
         List<String> references = readReferences(pending);
-        boolean finishWaited = remote().find(RESTORE).path("payouts_wait").asBoolean(false);
-        if (finishWaited) {
+        if (remote().find(RESTORE).path("payouts_wait").asBoolean(false)) {
             remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
             awaitRereading();
             // An empty list is sent too.
@@ -78,7 +77,8 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
                 isPaused
                         ? "The restore no longer keeps payouts back, but they are still paused. See `tpay resume payouts`."
                         : "Payouts are open.");
-        if (finishWaited && answer.path("stage").asString().equals("live")) {
+        if (answer.path("stage").asString().equals("live")
+                && !remote().get("/v1/era").path("era").asString().isEmpty()) {
             System.err.println(RecoverCommand.describeVoided(new HoldVoiding(remote()).ofAllOpen()));
         }
         return 0;

@@ -112,6 +112,8 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
         if (finish && !remote().call("DELETE", RESTORE).path("searching").asBoolean(false)) {
             report.put("stage", "live").put("voided", voidLostHolds(listed));
+        } else if (listed != null) {
+            report.put("voided", voidLostHolds(listed));
         }
         addOpenRuns(report.putArray("open_runs"));
         ArrayNode paused = report.putArray("paused");
@@ -126,7 +128,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     }
 
     private int voidLostHolds(@Nullable List<String> listed) throws InterruptedException {
-        return listed == null ? new HoldVoiding(remote()).ofAllOpen() : new HoldVoiding(remote()).of(listed);
+        return listed == null ? new HoldVoiding(remote()).ofAllOpen() : new HoldVoiding(remote()).ofListed(listed);
     }
 
     static String describeVoided(int count) {
@@ -278,11 +280,12 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
             lines.add("New payouts still wait for `tpay open-payouts`.");
         }
         if (finish) {
-            lines.add(
-                    report.path("stage").asString().equals("live")
+            lines.add((report.path("stage").asString().equals("live")
                             ? "The gateway is no longer searched first. "
-                                    + describeVoided(report.path("voided").asInt())
-                            : "The gateway is searched first until then, and no longer. The authorizations of lost orders wait for that too.");
+                            : "The gateway is searched first until then, and no longer. ")
+                    + (report.has("voided")
+                            ? describeVoided(report.path("voided").asInt())
+                            : "The authorizations of lost orders wait for that too."));
         }
         return String.join("\n", lines);
     }

@@ -144,8 +144,8 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
             id = Run.payoutAfter(id);
         }
         if (!last.isFinal()) {
- return false;
- }
+            return false;
+        }
         long rest = Math.max(0, due - (last.step().isDeclined() ? last.amount() : 0));
         sweep.pending.add(seller);
         sweep.progress.count(Fate.PENDING, earlier + last.amount() + rest);
@@ -157,7 +157,11 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
 
     private @Nullable Payout madeByLostCluster(String payoutId) {
         String key = Saga.key(seller, payoutId);
-        return payer.find(key) instanceof Payout made && made.requester().key().isEmpty() && made.currency().equals(sweep.currency()) ? made : null;
+        return payer.find(key) instanceof Payout made
+                        && made.requester().key().isEmpty()
+                        && made.currency().equals(sweep.currency())
+                ? made
+                : null;
     }
 
     /** Gives up all parts that have yet to start. */

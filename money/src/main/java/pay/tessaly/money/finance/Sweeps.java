@@ -174,7 +174,9 @@ public final class Sweeps implements Encodable {
             Sweep sweep, SellerAccounts accounts, FinanceCommand.Advance step, long nowMs, Effects effects) {
         long amount = dueTo(accounts, sweep.terms);
         String seller = accounts.seller();
-        boolean wasPaid = letsPartsWait() && accounts.currency().equals(sweep.currency()) && parts(sweep, seller).adoptAll(amount, nowMs, effects);
+        boolean wasPaid = letsPartsWait()
+                && accounts.currency().equals(sweep.currency())
+                && parts(sweep, seller).adoptAll(amount, nowMs, effects);
         if (wasPaid || amount == 0) {
             return;
         }

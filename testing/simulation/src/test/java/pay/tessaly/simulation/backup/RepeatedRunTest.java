@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -68,11 +69,36 @@ class RepeatedRunTest {
         run("monday");
 
         JsonNode summary = shop.world.client().get("/v1/payout-runs/monday");
-        assertThat(shop.world.client().get("/v1/payout-runs/monday/payouts").path("payouts")).hasSize(3);
+        assertThat(shop.world.client().get("/v1/payout-runs/monday/payouts").path("payouts"))
+                .hasSize(3);
         assertThat(summary.path("status").asString()).isEqualTo("completed");
         assertThat(summary.at("/paid/amount").asLong()).isEqualTo(3000);
         assertThat(summary.at("/id_taken/amount").asLong()).isEqualTo(1000);
         assertThat(summary.at("/pending/amount").asLong()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "remade-run-miscounts-its-payouts", withExceptions = AssertionError.class)
+    void alsoThoseThatAreStillPending() {
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
+        run("monday");
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        shop.steps.nameKnownGateways();
+        shop.steps.require(
+                "pending",
+                "{\"references\": [\"" + shop.world.placement().orElseThrow().clusterName() + ":p:a:run-monday:1\"]}");
+        shop.steps.require("payouts", "{\"old_nodes\": \"destroyed\"}");
+        run("monday");
+
+        assertThat(shop.world
+                        .client()
+                        .get("/v1/payout-runs/monday")
+                        .at("/pending/amount")
+                        .asLong())
+                .isEqualTo(1000);
     }
 
     @Test

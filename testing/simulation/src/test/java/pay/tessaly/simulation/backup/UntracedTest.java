@@ -164,6 +164,30 @@ class UntracedTest {
                 .isEqualTo("holds_unlisted");
     }
 
+    @Test
+    void anOperatorsListsAreTakenWholeAndInEitherOrder() {
+        shop.backUp();
+        shop.order("lost", Shop.MANUAL, "a");
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        shop.call("DELETE", "/v1/restore", "");
+        shop.world.time().passMs(5000);
+        shop.refuse("/v1/holds?after=", 404);
+        String listed =
+                "{\"references\": [\"" + shop.world.placement().orElseThrow().clusterName();
+
+        assertThat(shop.call("POST", HOLDS, listed + ":a:lost::1\"]}").status()).isEqualTo(200);
+        assertThat(shop.made(OperationType.VOID)).hasSize(1);
+        assertThat(shop.call("GET", HOLDS + "?gateway=gateway-1", "").text("code"))
+                .isEqualTo("holds_unlisted");
+        shop.call("POST", HOLDS, "{}");
+        assertThat(openHolds()).isEmpty();
+
+        shop.steps.nameKnownGateways();
+        shop.steps.require("pending", listed + ":x:undone:a:1\"]}");
+        assertThat(open(DESTROYED).text("stage")).isEqualTo("live");
+    }
+
     private JsonNode openHolds() {
         return shop.world.client().get(HOLDS + "?gateway=gateway-1").path("references");
     }
