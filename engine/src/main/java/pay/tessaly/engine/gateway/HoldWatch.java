@@ -41,6 +41,10 @@ final class HoldWatch {
         dueMs = sinceMs;
     }
 
+    boolean isDue(long nowMs) {
+        return state == State.WATCHING && dueMs <= nowMs;
+    }
+
     /**
      * Returns whether it made a request.
      *

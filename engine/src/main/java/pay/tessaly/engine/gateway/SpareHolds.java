@@ -1,11 +1,12 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
@@ -35,6 +36,7 @@ public final class SpareHolds {
     private static final long PASS_EVERY_MS = 1000;
 
     private static final int SEARCHES_PER_PASS = 100;
+    private static final int LATER_FIRST_EVERY = 10;
     private static final long WAKE_BELOW_BACKLOG_MS = 100;
 
     /** One checkout's, by the place of each gateway that it has been at. */
@@ -52,6 +54,12 @@ public final class SpareHolds {
             this.releasedBefore = releasedBefore;
         }
 
+        boolean canGoOn(long nowMs, IntPredicate hasRoom) {
+            return byPlace.values().stream().noneMatch(each -> each.isDue(nowMs))
+                    || byPlace.entrySet().stream()
+                            .anyMatch(each -> each.getValue().isDue(nowMs) && hasRoom.test(each.getKey()));
+        }
+
         /** One that is over is due at once, to be ended. */
         long dueMs() {
             long dueMs = Long.MAX_VALUE;
@@ -64,9 +72,10 @@ public final class SpareHolds {
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
-    private final Map<String, Watch> watches = new HashMap<>();
+    private final Map<String, Watch> watches = new LinkedHashMap<>();
     private final LaterSearches later;
-    private final Map<String, Watch> laterWatches = new HashMap<>();
+    private final Map<String, Watch> laterWatches = new LinkedHashMap<>();
+    private long passes;
     private long nextPassMs = Long.MIN_VALUE;
 
     public SpareHolds(Orchestrator orchestrator, LaterSearches later, CallDispatcher dispatcher) {
@@ -119,27 +128,40 @@ public final class SpareHolds {
         watches.keySet().retainAll(orchestrator.watchedHolds());
         laterWatches.keySet().retainAll(later.due().keySet());
         Map<Integer, Integer> asked = new HashMap<>();
-        List<Map.Entry<String, Watch>> due = new ArrayList<>();
-        for (String id : orchestrator.watchedHolds()) {
-            Watch watch = watches.computeIfAbsent(id, _ -> new Watch(nowMs, nowMs + HoldWatch.MIN_PAUSE_MS, List.of()));
-            if (watch.dueMs() <= nowMs) {
-                due.add(Map.entry(id, watch));
+        orchestrator
+                .watchedHolds()
+                .forEach(id ->
+                        watches.computeIfAbsent(id, _ -> new Watch(nowMs, nowMs + HoldWatch.MIN_PAUSE_MS, List.of())));
+        later.due()
+                .forEach((id, search) ->
+                        laterWatches.computeIfAbsent(id, _ -> new Watch(nowMs, nowMs, search.released())));
+        boolean laterGoFirst = ++passes % LATER_FIRST_EVERY == 0;
+        int visited = visitDue(laterGoFirst, mostSearches(), asked);
+        visitDue(!laterGoFirst, mostSearches() - visited, asked);
+    }
+
+    /** The longest due go first, and one whose gateways have no room keeps its turn. Returns how many it has visited. */
+    private int visitDue(boolean isLater, int most, Map<Integer, Integer> asked) {
+        long nowMs = dispatcher.loop().nowMs();
+        List<Map.Entry<String, Watch>> due = (isLater ? laterWatches : watches)
+                .entrySet().stream()
+                        .filter(each -> each.getValue().dueMs() <= nowMs)
+                        .sorted(Comparator.comparingLong(each -> each.getValue().dueMs()))
+                        .toList();
+        int visited = 0;
+        for (Map.Entry<String, Watch> each : due) {
+            if (visited < most && each.getValue().canGoOn(nowMs, place -> hasRoom(place, asked))) {
+                visit(each.getKey(), each.getValue(), isLater, asked);
+                visited++;
             }
         }
-        due.stream()
-                .sorted(Comparator.comparingLong(each -> each.getValue().dueMs()))
-                .limit(mostSearches())
-                .forEachOrdered(each -> visit(each.getKey(), each.getValue(), false, asked));
-        later.due().entrySet().stream()
-                .map(each -> Map.entry(
-                        each.getKey(),
-                        laterWatches.computeIfAbsent(
-                                each.getKey(),
-                                _ -> new Watch(nowMs, nowMs, each.getValue().released()))))
-                .filter(each -> each.getValue().dueMs() <= nowMs)
-                .limit(Math.max(0, mostSearches() - due.size()))
-                .toList()
-                .forEach(each -> visit(each.getKey(), each.getValue(), true, asked));
+        return visited;
+    }
+
+    private boolean hasRoom(int place, Map<Integer, Integer> asked) {
+        return asked.getOrDefault(place, 0) <= watches.size() / BUSY_PASSES_FOR_ALL
+                || asked.getOrDefault(place, 0)
+                        < dispatcher.gateways().at(place).budget().sparePollsPerS();
     }
 
     private int mostSearches() {
@@ -167,15 +189,7 @@ public final class SpareHolds {
                     place,
                     _ -> new HoldWatch(
                             dispatcher, new HoldSearch(dispatcher, gateway, watch.releasedBefore), watch.sinceMs));
-            boolean hasRoom = asked.getOrDefault(place, 0) < gateway.budget().sparePollsPerS()
-                    || asked.getOrDefault(place, 0) <= watches.size() / BUSY_PASSES_FOR_ALL;
-            if (there.state != HoldWatch.State.WATCHING || there.dueMs > nowMs) {
-                return;
-            }
-            if (!hasRoom) {
-                // It goes behind those of other gateways.
-                there.dueMs = nowMs;
-            } else if (there.visit(checkout, isLater, nowMs)) {
+            if (there.isDue(nowMs) && hasRoom(place, asked) && there.visit(checkout, isLater, nowMs)) {
                 asked.merge(place, 1, Integer::sum);
             }
         });

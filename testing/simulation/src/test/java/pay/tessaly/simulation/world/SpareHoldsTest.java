@@ -5,10 +5,13 @@ import static pay.tessaly.gatewaysimulator.model.OperationType.AUTHORIZATION;
 import static pay.tessaly.gatewaysimulator.model.OperationType.CAPTURE;
 import static pay.tessaly.gatewaysimulator.model.OperationType.VOID;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 
@@ -99,11 +102,28 @@ class SpareHoldsTest extends DoubtWorld {
     }
 
     @Test
-    void closingItsKeysEndsAWatchAtOnce() {
+    void watchesThatGoOnStarveNoLaterSearch() {
+        breach("\"error_completes_ms\": 1000000");
+        in("\"error_500_before\": 1", () -> order(CHECKOUT, "tok"));
+        time.passMs(1_400_000);
+        answer(
+                request -> isSearch(request) && request.target().matches(".*:a:order[0-9].*"),
+                json(200, "{\"operations\": []}"));
+        doubleHolds(1800);
+        time.passMs(300_000);
+
+        assertThat(made(VOID)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closingItsKeysEndsAWatchAtOnce(boolean hasFailureRows) {
         doubleHolds(1);
         breach("\"search_lag_ms\": 3600000");
         declare(GatewayProfile.STANDARD.with(
-                Set.of(GatewayProfile.Feature.CLOSES_KEYS, GatewayProfile.Feature.FAILURE_ROWS)));
+                hasFailureRows
+                        ? Set.of(GatewayProfile.Feature.CLOSES_KEYS, GatewayProfile.Feature.FAILURE_ROWS)
+                        : Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
         crashLeaders();
         time.passMs(40_000);
         assertThat(spareHolds()).isZero();
@@ -111,6 +131,13 @@ class SpareHoldsTest extends DoubtWorld {
 
         time.passMs(300_000);
 
-        assertThat(requests).allMatch(request -> request.target().startsWith("/v1/settlements"));
+        List<String> readAgain = hasFailureRows
+                ? List.of()
+                : made(CAPTURE).stream()
+                        .map(each -> "/v1/operations/" + each.id())
+                        .toList();
+        assertThat(requests)
+                .allMatch(request ->
+                        request.target().startsWith("/v1/settlements") || readAgain.contains(request.target()));
     }
 }
