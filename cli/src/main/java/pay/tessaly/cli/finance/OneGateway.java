@@ -12,6 +12,7 @@ import pay.tessaly.base.HashRange;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.settlement.ClearingPosting;
+import pay.tessaly.cli.settlement.FileCheck;
 import tools.jackson.databind.JsonNode;
 
 /** Picks one gateway's entries, breaks and late facts, or all of them. What names no gateway may be any one's, unless its late fact does. */
@@ -23,6 +24,9 @@ final class OneGateway {
 
     /** How many of its fees and bank transfers with these terms have yet to meet their entries. Null with one gateway. */
     private @Nullable Long2IntOpenHashMap standalone;
+
+    /** The ids of the fees and bank transfers that release 0.3 booked, which may be any gateway's. */
+    private final Set<String> unplaced = new HashSet<>();
 
     private OneGateway(String name) {
         this.name = name;
@@ -60,9 +64,25 @@ final class OneGateway {
                         .path("late_facts")
                         .valueStream()
                         .filter(fact -> ClearingPosting.isStandalone(fact) && has(fact))
-                        .forEach(fact ->
-                                counts.addTo(termsOf(fact, fact.path("amount").asLong()), 1)));
+                        .forEach(fact -> {
+                            counts.addTo(termsOf(fact, fact.path("amount").asLong()), 1);
+                            if (!fact.has("gateway")) {
+                                unplaced.add(fact.path("gateway_operation").asString());
+                            }
+                        }));
         standalone = counts;
+    }
+
+    /** A file that lacks such a row may be true or false, so there is no verdict. */
+    void requireAllPlaced(List<FileCheck.Difference> differences) {
+        for (FileCheck.Difference each : differences) {
+            if (unplaced.contains(each.operation())) {
+                throw new CommandFailure(
+                        ("release 0.3 booked %s without its gateway, so nothing tells whether the file of %s should"
+                                        + " have it; give all gateways' files of this period together, without --gateway")
+                                .formatted(each.operation(), name));
+            }
+        }
     }
 
     private static long termsOf(JsonNode item, long amount) {

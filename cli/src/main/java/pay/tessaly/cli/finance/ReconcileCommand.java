@@ -229,6 +229,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         if (check.needsBreaks()) {
             forEachBreak(remote, own.only(check::addBreak));
         }
+        own.requireAllPlaced(check.differences());
         return JsonMapper.shared()
                 .valueToTree(fields(
                         "currencies",

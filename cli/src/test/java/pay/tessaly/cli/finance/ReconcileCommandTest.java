@@ -1,11 +1,13 @@
 package pay.tessaly.cli.finance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +19,7 @@ import pay.tessaly.cli.settlement.Spool;
 import pay.tessaly.client.Connection;
 import pay.tessaly.client.Retries;
 import picocli.CommandLine;
+import tools.jackson.databind.JsonNode;
 
 class ReconcileCommandTest {
     private static final String SALE = """
@@ -61,20 +64,29 @@ class ReconcileCommandTest {
     @CsvSource({"a, 0", "b, 1"})
     void aFeeFromBefore05IsDueOnlyInItsOwnGatewaysFile(String gateway, int differences)
             throws IOException, InterruptedException {
+        assertThat(differencesBesideOldFee(gateway, "\"gateway\": \"b\",")).hasSize(differences);
+    }
+
+    @Test
+    void oneFrom03IsNeitherCalledMissingNorPassedOver() {
+        assertThatThrownBy(() -> differencesBesideOldFee("a", "")).hasMessageContaining("without --gateway");
+    }
+
+    private static JsonNode differencesBesideOldFee(String gateway, String inFact)
+            throws IOException, InterruptedException {
         String entry = SALE.replace("sale", "gateway_fee").formatted("op", "2027-03-10");
         try (StubNode node = new StubNode(exchange -> {
                     List<String> query = List.of(
                             String.valueOf(exchange.getRequestURI().getQuery()).split("&", -1));
                     StubNode.answer(exchange, 200, """
                             {"feeds": [{"gateway": "a"}, {"gateway": "b"}], "entries": [%s], "next": "end", "more": false, "late_facts": [
-                             {"type": "fee", "gateway": "b", "gateway_operation": "op", "currency": "USD", "amount": 100}]}""".formatted(
-                                    query.contains("part=0") && !query.contains("after=end") ? entry : ""));
+                             {"type": "fee", %s "gateway_operation": "op", "currency": "USD", "amount": 100}]}""".formatted(
+                                    query.contains("part=0") && !query.contains("after=end") ? entry : "", inFact));
                 });
                 Spool spool = new Spool(0)) {
-            assertThat(CommandLine.populateCommand(new ReconcileCommand(), "--gateway", gateway)
-                            .compare(spool, new Remote(new Connection(List.of(node.url()), "key", Retries.DEFAULT)))
-                            .path("differences"))
-                    .hasSize(differences);
+            return CommandLine.populateCommand(new ReconcileCommand(), "--gateway", gateway)
+                    .compare(spool, new Remote(new Connection(List.of(node.url()), "key", Retries.DEFAULT)))
+                    .path("differences");
         }
     }
 
