@@ -11,10 +11,18 @@ If the first hundred rows have no reference, it asks for a capture, and else a h
 
 We first meant to keep the first answered operation in the settings. A cluster from before would have none, and [the first upgraded node would name the account](first-upgraded-node-names-the-account.md).
 
-An account still passes if the books know no open operation there. Then nothing can be captured or paid twice, though an authorization whose answer was lost would stay on its card. A pending payout isn't asked for, since its money has a row.
+**Before any hold is known.** A capture counts too, in case its row isn't on record yet. A call that was never answered may have made nothing, so its absence alone proves nothing. It must be found by the search if there is any cause for doubt:
 
-**Cost.** Until something has settled at a gateway, a starting node calls it only once the checkout shards have answered.
+- Some node has had another key for this gateway.
+- The feed's first reference isn't the cluster's. With no row on record, such a feed is refused even if nothing is open.
+- The call is a payout and the feed is empty, since a second payout can't be taken back.
 
-**Open.** While the books have no hold either, another account still passes. An authorization whose answer was lost is then left at the first. No fix has been tried, and `andBeforeAnyAuthorizationWasAnswered` is expected to fail.
+`--confirm-gateway` overrules each. A key that replaces a revoked one through the API was taken unchecked, and must now show a known hold.
 
-**Test.** `OtherAccountTest`, and in `GatewayIdentityTest` `anotherAccountAtTheSameAddressIsRefusedBeforeAnythingHasSettled` and `soIsOneWhoseFirstRowsAreAlikeAndHaveNoReference`.
+**Cost.** Until something has settled at a gateway, a starting node calls it only once all shards have answered. In the three cases above, the right account can need `--confirm-gateway` too.
+
+**Open.** The address and the key are the same, both feeds are empty, and no authorization has ever been answered. One whose answer was lost then stays on its card at the first account, until it lapses. Nothing is charged twice.
+The second account answers every request as the first would if the request had been lost. Refusing both would end the bug, but then a crash beside a cluster's first lost request would leave its checkout open until an operator came, and every checkout must end within a minute of a fault.
+A marking operation would tell them apart, but the protocol has none that is sure to be harmless.
+
+**Test.** `OtherAccountTest` and `GatewayIdentityTest`. There, `anUnusedAccountBehindTheSameAddressAndKeyIsRefused` is expected to fail.

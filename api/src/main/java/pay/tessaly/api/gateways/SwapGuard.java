@@ -12,6 +12,7 @@ import pay.tessaly.engine.gateway.AccountReader.Reading;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.query.OpenHolds;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.money.saga.Saga;
 
@@ -71,27 +72,39 @@ record SwapGuard(Exchange exchange, GatewayLinks links) {
             return;
         }
         if (old.refusesKey() && GatewayLinks.isSame(links.urlOf(before), links.urlOf(after))) {
-            // Its open work can't end without another key.
-            then.run();
+            // An authorization that was never answered can't end without another key.
+            new OpenHolds(exchange.reactor())
+                    .only(hold -> !hold.id().isEmpty())
+                    .find(
+                            before.place(),
+                            found -> exchange.run(() -> found.ifPresentOrElse(
+                                    hold -> requireHold(
+                                            after, reading, hold.ref().owner(), then),
+                                    then)),
+                            () -> exchange.run(() -> {
+                                throw Problem.unavailable("a shard has yet to say what is open at this gateway");
+                            }));
             return;
         }
-        OpenWork.find(exchange, before.place(), then, saga -> {
-            requireRead(reading);
-            accounts()
-                    .findHold(
-                            after,
-                            Saga.hasOwner(saga) ? Saga.ownerOf(saga) : saga,
-                            isShown -> exchange.run(() -> {
-                                if (!isShown) {
-                                    throw new Problem(
-                                            409,
-                                            "other_account",
-                                            "nothing has settled at this gateway yet, and this url and key don't show the open payment "
-                                                    + saga);
-                                }
-                                then.run();
-                            }));
-        });
+        OpenWork.find(exchange, before.place(), then, saga -> requireHold(after, reading, saga, then));
+    }
+
+    private void requireHold(GatewayEntry after, Reading reading, String saga, Runnable then) {
+        requireRead(reading);
+        accounts()
+                .findHold(
+                        after,
+                        Saga.hasOwner(saga) ? Saga.ownerOf(saga) : saga,
+                        isShown -> exchange.run(() -> {
+                            if (!isShown) {
+                                throw new Problem(
+                                        409,
+                                        "other_account",
+                                        "nothing has settled at this gateway yet, and this url and key don't show the open payment "
+                                                + saga);
+                            }
+                            then.run();
+                        }));
     }
 
     private static void requireSame(Account own, Reading reading) {

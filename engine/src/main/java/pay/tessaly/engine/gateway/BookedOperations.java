@@ -2,11 +2,12 @@ package pay.tessaly.engine.gateway;
 
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import pay.tessaly.money.saga.OperationRef;
 
 /** The cluster's own record of one kind of operation that each gateway has made. No other account has those. */
 public interface BookedOperations {
-    /** @param id the gateway's */
+    /** @param id the gateway's, or empty for a call that may have made nothing */
     record Operation(OperationRef ref, String id) {}
 
     /**
@@ -20,5 +21,12 @@ public interface BookedOperations {
     /** False while some node's release lacks the query. */
     default boolean canBeAsked() {
         return true;
+    }
+
+    /** Finds none in place of one that fails the test. */
+    default BookedOperations only(Predicate<Operation> test) {
+        return canBeAsked()
+                ? (place, then, failed) -> find(place, found -> then.accept(found.filter(test)), failed)
+                : this;
     }
 }

@@ -6,11 +6,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.saga.OperationRef;
 
 /**
  * Finds out whether what answers at one of a node's addresses is the cluster's gateway, and takes the node's key. A key
@@ -18,7 +20,8 @@ import pay.tessaly.engine.json.Json;
  *
  * <p>The proof is the <em>mark</em>: the id in the first row of the settlement feed, which never changes. An adapter may number
  * its operations, so the first row that has a reference must be the same too, since no other account has that. Until something has
- * settled there is neither, and the address at which the gateway first answered stands in, along with one of the cluster's open holds.
+ * settled there is neither, and the address at which the gateway first answered stands in, along with one of the cluster's open holds
+ * or captures. A call that was never answered may have made nothing, so it must be shown only if there is cause for doubt.
  * If none has ever answered, nothing was sent, so a mistyped address can be replaced.
  *
  * <p>A cluster may have only the mark on record, as after an upgrade from 0.3, or if no early row has a reference. A node then needs the
@@ -41,7 +44,11 @@ final class GatewayIdentity {
     static final String NO_REFERENCE = "none";
 
     /** What the cluster itself knows of its gateways. */
-    record Books(BookedOperations captures, BookedOperations holds, Supplier<References> references) {}
+    record Books(
+            BookedOperations captures,
+            BookedOperations holds,
+            Supplier<References> references,
+            IntPredicate hasOtherKey) {}
 
     private final GatewaySettings clusterSettings;
     private final int place;
@@ -52,7 +59,7 @@ final class GatewayIdentity {
 
     private boolean hasOwnKey;
     private boolean isOtherAccount;
-    private final Settlements feed;
+    private final HttpSettlements feed;
     private final Books books;
     private final BiConsumer<String, String> configure;
     private final Runnable changed;
@@ -237,7 +244,7 @@ final class GatewayIdentity {
                 books.captures,
                 account,
                 ifShown,
-                () -> requireShown(books.holds, account, ifShown, () -> conclude("")));
+                () -> requireShown(holdsToShow(first, reference), account, ifShown, () -> conclude("")));
     }
 
     private static String nameOf(String account) {
@@ -266,6 +273,10 @@ final class GatewayIdentity {
     }
 
     private void judgeBy(BookedOperations.Operation own, String account, Runnable ifShown) {
+        if (own.id().isEmpty()) {
+            judgeBySearch(books.references.get().reference(own.ref()), account, ifShown);
+            return;
+        }
         feed.readReference(
                 own.id(),
                 shown -> {
@@ -281,6 +292,22 @@ final class GatewayIdentity {
                                         own.id(),
                                         own.ref().owner(),
                                         account));
+                    }
+                },
+                this::onFailure);
+    }
+
+    private void judgeBySearch(String reference, String account, Runnable ifShown) {
+        feed.search(
+                reference,
+                isShown -> {
+                    if (isShown) {
+                        ifShown.run();
+                    } else {
+                        conclude(
+                                ("%s doesn't show the open call %s, and nothing else proves its account, so it may be another account;"
+                                                + " if it is the same, restart this node with --confirm-gateway=%s")
+                                        .formatted(subject(), reference, account));
                     }
                 },
                 this::onFailure);
@@ -339,8 +366,39 @@ final class GatewayIdentity {
         if (hasShownHolds) {
             pass.run();
         } else {
-            requireShown(books.holds, nameOf(address), pass, pass);
+            String account = nameOf(address);
+            requireShown(
+                    holdsToShow(first, reference),
+                    account,
+                    pass,
+                    () -> requireShown(books.captures, account, pass, () -> {
+                        if (isForeign(reference)) {
+                            conclude(
+                                    ("%s has a feed that begins with another's payment, so it may be another account; if it is the right one,"
+                                                    + " restart this node with --confirm-gateway=%s")
+                                            .formatted(subject(), account));
+                        } else {
+                            pass.run();
+                        }
+                    }));
         }
+    }
+
+    /** Leaves out an unanswered call, unless the key or the feed suggests another account, or a payout would be repeated on no evidence. */
+    private BookedOperations holdsToShow(String first, String reference) {
+        boolean isSuspect = isForeign(reference) || (!hasReference(reference) && books.hasOtherKey.test(place));
+        return books.holds.only(own -> !own.id().isEmpty()
+                || isSuspect
+                || (first.isEmpty() && own.ref().kind() == OperationRef.Kind.PAYOUT));
+    }
+
+    private static boolean hasReference(String firstReference) {
+        return !firstReference.isEmpty() && !firstReference.equals(NO_REFERENCE);
+    }
+
+    private boolean isForeign(String firstReference) {
+        return hasReference(firstReference)
+                && books.references.get().parse(firstReference.substring(firstReference.indexOf(' ') + 1)) == null;
     }
 
     private void conclude(String found) {

@@ -1,5 +1,7 @@
 package pay.tessaly.engine.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,7 +68,10 @@ public final class GatewayWatch {
         this.links = links;
         this.gateways = gateways;
         books = new GatewayIdentity.Books(
-                captures, holds, () -> new References(reactor.view().placement().clusterName()));
+                captures,
+                holds,
+                () -> new References(reactor.view().placement().clusterName()),
+                place -> new UsedKeys(reactor, links).hasChanged(requireNonNull(followed.get(place))));
     }
 
     private void follow(GatewayEntry entry) {

@@ -37,6 +37,14 @@ public final class UsedKeys {
         }
     }
 
+    /** Whether any node has had another key for it than this one has. */
+    boolean hasChanged(GatewayEntry gateway) {
+        String key = links.keyOf(gateway);
+        String own = key == null ? "" : prefixOf(gateway) + links.seal().closeAlike(key);
+        return !reactor.view().newest().settingsUnder(prefixOf(gateway)).keySet().stream()
+                .allMatch(own::equals);
+    }
+
     /** Those of the clusters that this one was restored from, unless they had another cluster secret. */
     public static Stream<String> ofLostClusters(Placement placement, GatewayEntry gateway, Seal seal) {
         String prefix = prefixOf(gateway);

@@ -3,6 +3,7 @@ package pay.tessaly.engine.query;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
@@ -21,7 +22,10 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 
-/** Finds the authorization of a checkout that is open at a gateway. It asks one shard after another. Since V0_5. */
+/**
+ * Finds the authorization of a checkout that is open at a gateway. If none has been answered, it gives an open payout or else an
+ * open authorization, without an id. It asks one shard after another. Since V0_5.
+ */
 public record OpenHolds(Reactor reactor) implements BookedOperations {
     @Override
     public void find(int place, Consumer<Optional<Operation>> then, Runnable failed) {
@@ -35,11 +39,13 @@ public record OpenHolds(Reactor reactor) implements BookedOperations {
 
     private final class Search {
         private final Placement placement = reactor.view().placement();
-        private final Iterator<Shard> shards =
-                placement.shards(ShardKinds.CHECKOUT).iterator();
+        private final Iterator<Shard> shards = Stream.of(ShardKinds.CHECKOUT, ShardKinds.LEDGER)
+                .flatMap(kind -> placement.shards(kind).stream())
+                .iterator();
         private final int place;
         private final Consumer<Optional<Operation>> then;
         private final Runnable failed;
+        private Optional<Operation> unanswered = Optional.empty();
 
         Search(int place, Consumer<Optional<Operation>> then, Runnable failed) {
             this.place = place;
@@ -51,7 +57,7 @@ public record OpenHolds(Reactor reactor) implements BookedOperations {
             if (shards.hasNext()) {
                 ask(shards.next().id(), DeadlineIndex.NO_PAGE);
             } else {
-                then.accept(Optional.empty());
+                then.accept(unanswered);
             }
         }
 
@@ -62,6 +68,13 @@ public record OpenHolds(Reactor reactor) implements BookedOperations {
                 Runnable goOn = next == DeadlineIndex.NO_PAGE ? this::askNextShard : () -> ask(shard, next);
                 if (saga.isEmpty()) {
                     goOn.run();
+                } else if (placement.shard(shard).kind().equals(ShardKinds.LEDGER)) {
+                    if (Saga.hasOwner(saga)) {
+                        unanswered = Optional.of(new Operation(
+                                new OperationRef(OperationRef.Kind.PAYOUT, Saga.ownerOf(saga), Saga.idOf(saga), 1),
+                                ""));
+                    }
+                    goOn.run();
                 } else {
                     readHold(shard, Saga.hasOwner(saga) ? Saga.ownerOf(saga) : saga, goOn);
                 }
@@ -71,11 +84,13 @@ public record OpenHolds(Reactor reactor) implements BookedOperations {
         private void readHold(int shard, String id, Runnable ifNone) {
             read(shard, new Query.Find(id, Query.Until.NOW, 0), found -> {
                 String hold = holdOf(Checkout.read(id, found));
+                var own =
+                        Optional.of(new Operation(new OperationRef(OperationRef.Kind.AUTHORIZATION, id, "", 1), hold));
                 if (hold.isEmpty()) {
+                    unanswered = own;
                     ifNone.run();
                 } else {
-                    then.accept(Optional.of(
-                            new Operation(new OperationRef(OperationRef.Kind.AUTHORIZATION, id, "", 1), hold)));
+                    then.accept(own);
                 }
             });
         }

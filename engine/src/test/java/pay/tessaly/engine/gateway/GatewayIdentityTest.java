@@ -28,6 +28,8 @@ class GatewayIdentityTest {
     private Optional<BookedOperations.Operation> booked = Optional.empty();
     private Optional<BookedOperations.Operation> held = Optional.empty();
     private boolean areBooksDown;
+    private boolean hasOtherKey;
+    private String searched = "";
     private List<String> confirmed = List.of();
     private Response answer = Response.NO_ANSWER;
 
@@ -47,6 +49,8 @@ class GatewayIdentityTest {
         HttpGateway.Endpoint endpoint = (request, timeoutMs, then) -> {
             if (request.target().startsWith("/v1/operations/")) {
                 then.accept(operationInFeed(request.target().substring("/v1/operations/".length())));
+            } else if (request.target().startsWith("/v1/operations?")) {
+                then.accept(new Response(200, Headers.NONE, ("{\"operations\": [" + searched + "]}").getBytes(UTF_8)));
             } else if (answer.status() == 200) {
                 List<String> rows =
                         answer.bodyText().lines().skip(1).map(row -> row + '\n').toList();
@@ -68,7 +72,8 @@ class GatewayIdentityTest {
                 endpoint,
                 "key",
                 (_, task) -> task.run(),
-                new GatewayIdentity.Books(captures, (_, then, _) -> then.accept(held), () -> new References("shop")),
+                new GatewayIdentity.Books(
+                        captures, (_, then, _) -> then.accept(held), () -> new References("shop"), _ -> hasOtherKey),
                 configure,
                 () -> {});
     }
@@ -201,13 +206,55 @@ class GatewayIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "wrong-account-passes-identity", withExceptions = AssertionError.class)
     void andBeforeAnyAuthorizationWasAnswered() {
         start("founded", EMPTY);
 
         assertThat(start("founded", page("1,op_1,capture,other:c:1:a:1,p,USD,5,t\n"))
                         .isProved())
                 .isFalse();
+    }
+
+    @Test
+    void anotherKeyMustShowAnUnansweredAuthorization() {
+        leaveUnanswered(OperationRef.Kind.AUTHORIZATION, "");
+        hasOtherKey = true;
+        GatewayIdentity waiting = start("founded", EMPTY);
+        assertThat(waiting.fault()).contains("doesn't show the open call shop:a:1::1");
+
+        searched =
+                "{\"id\": \"au_1\", \"type\": \"authorization\", \"reference\": \"shop:a:1::1\", \"status\": \"succeeded\"}";
+        assertThat(run(waiting, EMPTY).isProved()).isTrue();
+    }
+
+    @Test
+    void anEmptyFeedMustShowAnOpenPayoutUnlessAnOperatorConfirmsIt() {
+        leaveUnanswered(OperationRef.Kind.PAYOUT, "p");
+        GatewayIdentity waiting = start("founded", EMPTY);
+        assertThat(waiting.isProved()).isFalse();
+
+        confirmed = List.of(waiting.fault().replaceFirst(".*--confirm-gateway=", ""));
+        assertThat(start("founded", EMPTY).isProved()).isTrue();
+    }
+
+    @Test
+    void aCaptureCountsBeforeItsRowIsOnRecord() {
+        start("founded", EMPTY);
+        book("ca_1");
+
+        assertThat(start("founded", EMPTY).fault()).contains("doesn't show the capture ca_1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "wrong-account-passes-identity", withExceptions = AssertionError.class)
+    void anUnusedAccountBehindTheSameAddressAndKeyIsRefused() {
+        leaveUnanswered(OperationRef.Kind.AUTHORIZATION, "");
+
+        assertThat(start("founded", EMPTY).isProved()).isFalse();
+    }
+
+    private void leaveUnanswered(OperationRef.Kind kind, String part) {
+        start("founded", EMPTY);
+        held = Optional.of(new BookedOperations.Operation(new OperationRef(kind, "1", part, 1), ""));
     }
 
     private void hold() {
