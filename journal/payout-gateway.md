@@ -56,4 +56,4 @@ Two shards that read at the same moment can count on the same money.
 | Each shard announces what it wants, and backs off if another does | No centre, but nobody need ever win |
 | **A queue in the home leader's memory** | Chosen. A payout waits only if those ahead may empty its gateway. A run's shards take turns, and each step queues |
 
-A new leader's queue starts empty, so it [waits for the old places to be renewed](bugs/payouts-overdraw-a-gateway.md). No option knows of a chargeback in the same second either. Only the gateway can check its balance, and when it declines, the books stay right.
+A new leader's queue starts empty, so it [waits for the old places to lapse](bugs/payouts-overdraw-a-gateway.md). No option knows of a chargeback in the same second either. Only the gateway can check its balance, and when it declines, the books stay right.

@@ -1,12 +1,12 @@
 package pay.tessaly.engine.leader;
 
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
-import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.LeaderTime;
 import pay.tessaly.money.saga.Reply;
@@ -22,10 +22,10 @@ final class FundsDesk {
 
     private final Loop loop;
     private final Leader leader;
-    private final Finance finance;
+    private final Function<FinanceQuery, Reply> finance;
     private final PayoutQueue queue;
 
-    FundsDesk(Loop loop, Leader leader, Finance finance) {
+    FundsDesk(Loop loop, Leader leader, Function<FinanceQuery, Reply> finance) {
         this.loop = loop;
         this.leader = leader;
         this.finance = finance;
@@ -36,7 +36,7 @@ final class FundsDesk {
         if (asked.subject() == FinanceQuery.Subject.QUEUE) {
             return queue.answer(asked, loop.nowMs());
         }
-        return asked.subject() == FinanceQuery.Subject.LEADER_TIME ? Reply.of(now()) : finance.answer(asked);
+        return asked.subject() == FinanceQuery.Subject.LEADER_TIME ? Reply.of(now()) : finance.apply(asked);
     }
 
     @Nullable

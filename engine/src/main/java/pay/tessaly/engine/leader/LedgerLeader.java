@@ -44,7 +44,7 @@ public final class LedgerLeader extends SagaLeader {
         this.ledger = ledger;
 
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
-        funds = new FundsDesk(context.reactor().loop(), leader, ledger.finance());
+        funds = new FundsDesk(context.reactor().loop(), leader, ledger.finance()::answer);
         screen = new LedgerScreen(context, ledger, calls, releases, funds);
         duties = backOffice.start(leader, new AdmittedRuns(context, screen, admission));
         stopMeasuring = context.meters().watch(releases::measure);
