@@ -28,4 +28,4 @@ Finding each within a minute takes a read of everything in each minute, which no
 
 **Cost.** Up to [5 reads a second](rereading-spends-the-providers-quota.md), or 50 under a declared rate, at each gateway that doesn't promise the rows. The protocol has three more row types. Nodes of 0.3 take them for unknown rows, and a mixed cluster's feed waits at the first of them, so upgrade nodes before adapters.
 
-**Test.** `TakenBackSaleTest` loses the callback, with and without the row. `RereadingTest` has each kind of operation, an old one, and the rate. `CheckGatewayIT` has the check, and `LateFailureCoverTest` and the console's `health.js` the warning.
+**Test.** `TakenBackSaleTest` loses the callback, with and without the row. `RereadingTest` has each kind of operation, an old one, and the rate. Its `failuresAllOverALongFeedAreBookedWithinAMinute` is expected to fail. `CheckGatewayIT` has the check, and `LateFailureCoverTest` and the console's `health.js` the warning.

@@ -6,6 +6,9 @@
 
 **Cause.** [The check for two names](wrong-account-passes-identity.md) counted retired ones. Each name's feed is also matched by itself.
 
-**Fix.** A retired name disables no other. The breaks are **open**, as in 0.5, and no fix has been tried. The two names are known to be one only some seconds after the first row, and either may have sales of its own by then.
+**Fix.** A retired name disables no other. Once two names are known to be one account, each row counts once (`TwinFeeds`): a payment's in the feed of its own gateway, and any other under the first name that is in use.
 
-**Test.** `OtherAccountTest.anAccountsOnlyNameInUseStaysHealthy`. `andItsRowsAreNoBreaksUnderTheOther` is expected to fail.
+**Open.** Only a row with a reference proves that two feeds are one. A fee or bank transfer from before the account's first payment is therefore booked under both names.
+Two accounts that number their rows alike and were funded alike give the same feeds. Waiting for a reference would keep the second one's money off the books, so no payout would be drawn on it, and none might ever come.
+
+**Test.** In `OtherAccountTest`: `anAccountsOnlyNameInUseStaysHealthy`, `andItsRowsAreNoBreaksUnderTheOther` and `soIsALaterOne`. `aTransferFromBeforeTheFirstSaleIsBookedOnce` is expected to fail.

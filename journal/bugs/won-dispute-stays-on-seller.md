@@ -8,6 +8,8 @@
 
 **Fix.** Both shares are worked out from the leg's totals: a failed capture undoes all that isn't refunded, and leaves nothing for a chargeback to take.
 
-**Cost.** None. The old rule stays for logs from below the level of 0.4. A leg that 0.3 left wrong stays so until its next fact or refund.
+A leg that 0.3 left wrong at first stayed so until its next fact or refund. Now each leader goes through its late facts for such legs (`FailedSales`), and has their shares worked out again. It sends that on if a split has moved the leg, which no test covers.
 
-**Test.** `FactsInAnyOrderTest`.
+**Cost.** A new leader reads the late facts once more. The old rule stays for logs from below the level of 0.4.
+
+**Test.** `FactsInAnyOrderTest`, and `GatewayFundsTest.anUpgradeFreesASellerOfAWonDisputeOnAFailedSale`.

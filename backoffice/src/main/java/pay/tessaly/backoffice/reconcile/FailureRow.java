@@ -60,7 +60,7 @@ enum FailureRow {
         if (step != null && step.isOpen()) {
             return WAITING;
         }
-        if (step != null && step.operation().equals(failure.id())) {
+        if (step != null && step.operation().equals(failure.id()) && (step.hasSucceeded() || !noted.areKept())) {
             return step.hasSucceeded() ? BREAK : ifAgrees;
         }
         return withoutStep(row, rows);

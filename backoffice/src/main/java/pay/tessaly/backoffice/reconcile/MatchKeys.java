@@ -75,6 +75,14 @@ record MatchKeys(References references, int founded, Books books) {
         return row.gateway().place(ref.owner(), founded);
     }
 
+    /** What {@link Booked#subject} is for the row's record. */
+    String subjectOf(Settlements.Row row) {
+        OperationRef ref = row.movement().type().isStandalone() ? null : references.parse(row.reference());
+        return ref == null || ref.kind() == OperationRef.Kind.PAYOUT
+                ? row.movement().id()
+                : ref.owner();
+    }
+
     long of(Settlements.Row row) {
         return row.movement().fingerprint() + gatewayOf(row);
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -83,6 +84,7 @@ final class Matching {
 
     private Consumer<OperationRef> onOpenSaga = _ -> {};
     private DeclineJudge declines = (_, _, _) -> DeclineJudge.Worth.CONFIRMED;
+    private TwinFeeds twins;
     private long turnMs;
     private long straggleAfterMs = STRAGGLE_AFTER_MS;
     private long matched;
@@ -121,6 +123,7 @@ final class Matching {
         proposals = new Proposals(state, propose);
         this.others = others;
         keys = new MatchKeys(references, founded, books);
+        twins = new TwinFeeds(List::of, keys, cursors);
         rows = new WaitingRows(keys);
         records = new WaitingRecords(history, keys);
         ticker = new RowTicker(new TickedRows(history), proposals);
@@ -150,6 +153,10 @@ final class Matching {
 
     void judgeDeclinesBy(DeclineJudge judge) {
         declines = judge;
+    }
+
+    void nameAccountsBy(IntFunction<List<Integer>> names) {
+        twins = new TwinFeeds(names, keys, cursors);
     }
 
     List<FeedCursor> cursors() {
@@ -309,7 +316,8 @@ final class Matching {
 
     /** Returns whether the row is dealt with. Otherwise it is in flight, and waits on. */
     private boolean judge(WaitingRows.Straggler straggler) {
-        if (ticker.mayHaveTicks() && ticker.seqOf(subjectOf(straggler.row), straggler.key) == straggler.row.seq()) {
+        if (ticker.mayHaveTicks()
+                && ticker.seqOf(keys.subjectOf(straggler.row), straggler.key) == straggler.row.seq()) {
             changed = true;
             return true;
         }
@@ -378,21 +386,13 @@ final class Matching {
         return straggler.sinceMs <= ticksUpToMs;
     }
 
-    /** What {@link Booked#subject} is for the row's record. */
-    private String subjectOf(Settlements.Row row) {
-        OperationRef ref = row.movement().type().isStandalone() ? null : references.parse(row.reference());
-        return ref == null || ref.kind() == OperationRef.Kind.PAYOUT
-                ? row.movement().id()
-                : ref.owner();
-    }
-
     /**
      * Proposes to tick the row off, if the scan is sure to come upon an operation that agrees with it. Returns whether it has.
      *
      * @param toBeScanned lists what the record with this key will show the scan
      */
     private boolean tick(WaitingRows.Straggler straggler, String recordKey, Consumer<Consumer<Booked>> toBeScanned) {
-        String subject = subjectOf(straggler.row);
+        String subject = keys.subjectOf(straggler.row);
         Booked own = ticker.operationsOf(recordKey, toBeScanned)
                 .get(straggler.row.movement().id());
         return own != null
@@ -422,6 +422,11 @@ final class Matching {
         if (record != null) {
             return reportOnceScanned(straggler, ref, record);
         }
+        boolean isBooked = twins.isBookedUnderOtherName(straggler.row, history);
+        if (isBooked || (fact.type().isStandalone() && !twins.isFirst(gateway))) {
+            changed |= isBooked;
+            return isBooked;
+        }
         Books.Fit fit =
                 fact.type().isStandalone() ? Books.Fit.NOW : ref == null ? Books.Fit.NEVER : books.fit(fact, ref);
         if (fit == Books.Fit.NOW) {
@@ -431,7 +436,7 @@ final class Matching {
                             ? new ReconcileCommand.BookRow(fact, gateway)
                             : new ReconcileCommand.TakeBack(fact, ref));
         }
-        return fit == Books.Fit.NEVER && !awaitsChargeback(fact) && report(straggler, ref, List.of());
+        return fit == Books.Fit.NEVER && !rows.hasChargebackOf(fact) && report(straggler, ref, List.of());
     }
 
     private boolean judgeFailure(WaitingRows.Straggler straggler, @Nullable OperationRef ref) {
@@ -479,13 +484,6 @@ final class Matching {
         }
     }
 
-    /** Below V0_4 a won dispute fits only once its chargeback is booked, and the two may have been read together. */
-    private boolean awaitsChargeback(Movement fact) {
-        return fact.type() == Movement.Type.CHARGEBACK_REVERSAL
-                && rows.hasStraggler(other -> other.type() == Movement.Type.CHARGEBACK
-                        && other.parent().equals(fact.parent()));
-    }
-
     private boolean reportOnceScanned(
             WaitingRows.Straggler straggler, @Nullable OperationRef ref, ShardHistory.Item record) {
         straggler.recordAt = record.position();
@@ -513,6 +511,10 @@ final class Matching {
             return false;
         }
         Settlements.Row row = straggler.row;
+        if (twins.isEcho(row, ref)) {
+            changed = true;
+            return true;
+        }
         DeclineJudge.Worth decline = ref != null && state.failureRows().isLackingFor(row.movement(), ref)
                 ? declines.judge(keys.gatewayOf(row), ref, row.movement().id())
                 : DeclineJudge.Worth.CONFIRMED;
@@ -529,18 +531,13 @@ final class Matching {
         boolean hasFailed = !row.movement().type().isLateFact()
                 && LateFact.find(history, OperationName.of(ref, row.movement().id()), books.shard()) != null;
         found.add(UnmatchedRow.differenceOf(
-                row, ref, hasFailed, own, waiting -> takeRecord(waiting, keys.gatewayOf(row))));
+                row, ref, hasFailed, own, waiting -> records.take(waiting, keys.gatewayOf(row))));
         return true;
     }
 
     private boolean reportAs(Difference.Cause cause, WaitingRows.Straggler straggler, @Nullable OperationRef ref) {
         return found.add(UnmatchedRow.differenceOf(straggler.row, ref, false, List.of(), _ -> false)
                 .because(cause));
-    }
-
-    /** One that has waited since before V0_4 is under its bare fingerprint. */
-    private boolean takeRecord(Movement own, int gateway) {
-        return records.match(own.fingerprint() + gateway) || records.match(own.fingerprint());
     }
 
     /** Every row and record from before this time is matched, found to be a break, or in flight. */

@@ -23,6 +23,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
+import pay.tessaly.engine.gateway.AccountReader;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.GatewayScheduler;
@@ -33,6 +34,8 @@ import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.Redirect;
+import pay.tessaly.money.checkout.Correction;
+import pay.tessaly.money.legacy.FailedSales;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Breaks;
@@ -64,6 +67,7 @@ final class Reconciler implements Duty {
     private final BackgroundPace pace;
     private final Matching matching;
     private final Mending mending;
+    private final FailedSales failedSales;
     private final UnarchivedRows unarchived;
     private final RollbackCheck rollback;
     private final FailureTotals failures;
@@ -101,12 +105,14 @@ final class Reconciler implements Duty {
         proposedAdvances = state.advances();
         references = new References(reactor.view().placement().clusterName());
         mending = new Mending(context.history(), state, references, this::propose);
+        failedSales = new FailedSales(context.history(), state);
         int founded = roster().founded();
         failures = new FailureTotals(state, founded);
         resolvedRows = new ResolvedRows(state, founded);
         courier =
                 new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
         matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
+        matching.nameAccountsBy(place -> AccountReader.namesOf(reactor.view().newest(), place));
         matching.judgeDeclinesBy(new SettledDeclines(reactor.loop(), context.gateways()));
         rollback = new RollbackCheck(
                 leader,
@@ -203,6 +209,11 @@ final class Reconciler implements Duty {
             }
         }
         boolean moreToMend = mending.work();
+        if (state.books().level().atLeast(FeatureLevel.V0_6)
+                && !state.needsMending()
+                && !ownership().isFilling()) {
+            Evicted.interrupts(() -> failedSales.step(this::review));
+        }
         boolean moreToCount = count();
         resolvedRows.pair(this::propose);
         if (leader.gate().isStandby()) {
@@ -224,6 +235,17 @@ final class Reconciler implements Duty {
                 && RecoveryStage.of(reactor.view().placement()).hasResumed()) {
             positions.keySet().forEach(this::reread);
         }
+    }
+
+    /** A split may have moved the leg since its failure. */
+    private boolean review(Correction leg) {
+        var command = new ReconcileCommand.Correct(leg);
+        if (!ownership().owns(leg.checkout())) {
+            return courier.forward(
+                    command, new OperationRef(OperationRef.Kind.CAPTURE, leg.checkout(), leg.seller(), 1));
+        }
+        propose(command);
+        return true;
     }
 
     private void reread(int place) {
@@ -385,6 +407,7 @@ final class Reconciler implements Duty {
             }
             case ReconcileCommand.Resolve asked -> redirectBreak(asked.number());
             case ReconcileCommand.ResolveUnknown asked -> redirectBreak(asked.number());
+            case ReconcileCommand.Correct(Correction leg) when leg.isReview() -> redirect(leg.checkout());
             case ReconcileCommand.Correct _,
                     ReconcileCommand.PostAgain _,
                     ReconcileCommand.Mended _,

@@ -14,6 +14,7 @@ import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.reconcile.Booked;
+import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.saga.Stored;
 
 /** Scans a shard's history for the operations that it has made, and keeps those that have yet to meet their row. */
@@ -225,5 +226,10 @@ final class WaitingRecords {
                 .filter(each -> each.position != CopiedPositions.NOT_COPIED)
                 .toList();
         out.number(ownScanned).list(own, (each, to) -> to.number(each.key).number(ownScanned - each.position));
+    }
+
+    /** One that has waited since before V0_4 is under its bare fingerprint. */
+    boolean take(Movement own, int gateway) {
+        return match(own.fingerprint() + gateway) || match(own.fingerprint());
     }
 }

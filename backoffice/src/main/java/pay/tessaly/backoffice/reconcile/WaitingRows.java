@@ -403,4 +403,11 @@ final class WaitingRows {
             countParked(straggle(row, keys.of(row), lastParked, Matching.NEVER, nowMs));
         }
     }
+
+    /** Below V0_4 a won dispute fits only once its chargeback is booked, and the two may have been read together. */
+    boolean hasChargebackOf(Movement fact) {
+        return fact.type() == Movement.Type.CHARGEBACK_REVERSAL
+                && hasStraggler(other -> other.type() == Movement.Type.CHARGEBACK
+                        && other.parent().equals(fact.parent()));
+    }
 }

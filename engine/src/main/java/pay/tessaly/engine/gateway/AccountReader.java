@@ -1,11 +1,15 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -41,10 +45,24 @@ public record AccountReader(Reactor reactor, GatewayLinks links) {
 
     /** What the cluster has on record. */
     public Account recordedAt(int place) {
-        Map<String, String> settings = reactor.view().newest().settings();
+        return recordedAt(reactor.view().newest().settings(), place);
+    }
+
+    private static Account recordedAt(Map<String, String> settings, int place) {
         return new Account(
                 settings.getOrDefault(GatewayIdentity.markSetting(place), ""),
                 settings.getOrDefault(GatewayIdentity.referenceSetting(place), ""));
+    }
+
+    /** The places of all gateways that are known to be this one's account, itself included. Those in use come first. */
+    public static List<Integer> namesOf(Placement placement, int place) {
+        GatewayRoster roster = GatewayRoster.of(placement);
+        Account own = recordedAt(placement.settings(), place);
+        return IntStream.range(0, Math.max(place + 1, roster.count()))
+                .filter(each -> each == place || own.isSurely(recordedAt(placement.settings(), each)))
+                .boxed()
+                .sorted(Comparator.comparing(roster::isRetired))
+                .toList();
     }
 
     public void read(GatewayEntry entry, Consumer<Reading> then) {

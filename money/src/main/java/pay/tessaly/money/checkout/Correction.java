@@ -26,6 +26,15 @@ public record Correction(
     /** @param lacking what the operation's entries should have added to the clearing account, and didn't */
     public record Slip(int breakNumber, String operation, String currency, long lacking) {}
 
+    /** It only has the leg's shares worked out again. */
+    public static Correction review(String checkout, String seller) {
+        return new Correction(checkout, seller, 0, 0, 0, 0, 0, List.of(), List.of());
+    }
+
+    public boolean isReview() {
+        return equals(review(checkout, seller));
+    }
+
     @Override
     public void write(Encoder out) {
         out.text(checkout).text(seller).number(chargedBack).number(bySeller);

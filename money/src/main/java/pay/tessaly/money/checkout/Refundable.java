@@ -21,6 +21,12 @@ public record Refundable(ShardHistory history) {
         return balance.fundingRefunded.plus(balance.fundingUnsold);
     }
 
+    /** Whether its seller bears a chargeback of a capture that failed, as release 0.3 could leave it. */
+    public boolean chargesFailedSale(String checkout, String seller) {
+        LegBalance balance = find(checkout, seller);
+        return balance.captureFailed && balance.bySeller != 0 && !balance.corrected;
+    }
+
     /** See {@link LegBalance#mayMistake}. */
     public boolean mayMistakeWin(String checkout, String seller, long amount) {
         return find(checkout, seller).mayMistake(amount);

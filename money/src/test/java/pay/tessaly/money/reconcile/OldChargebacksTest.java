@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,19 @@ class OldChargebacksTest {
         });
     }
 
+    @Test
+    void refundsOfOneAmountThatComeBackAtAnyTimeLeaveNoUnit() {
+        IntStream.range(0, 3000).forEach(seed -> {
+            History old = new History(seed, FeatureLevel.V0_2, new Split(1549, 388, 265), _ -> 1 + seed % 500);
+            old.shop.upgrade(FeatureLevel.V0_3);
+            old.goOn();
+            old.goOn();
+            old.shop.upgrade(FeatureLevel.LATEST);
+            old.shop.mend(old::goOn);
+            old.winAndRefundAll(seed);
+        });
+    }
+
     private static final class History {
         final Random random;
         final ReconciledShop shop;
@@ -115,6 +129,10 @@ class OldChargebacksTest {
         }
 
         History(int seed, FeatureLevel level, Split sold) {
+            this(seed, level, sold, random -> 1 + random.nextInt(900));
+        }
+
+        History(int seed, FeatureLevel level, Split sold, ToIntFunction<Random> amounts) {
             this.sold = sold;
             atGateway = 2 * sold.amount();
             random = new Random(seed * 0x9E3779B97F4A7C15L);
@@ -124,7 +142,7 @@ class OldChargebacksTest {
             shop.emptyOutbox();
             for (int step = 0; step < 8; step++) {
                 String seller = SELLERS.get(random.nextInt(2));
-                long amount = 1 + random.nextInt(900);
+                long amount = amounts.applyAsInt(random);
                 switch (random.nextInt(5)) {
                     case 0, 1 -> refund("r" + step, seller, amount);
                     case 2, 3 -> chargeBack("cb" + step, seller, amount);

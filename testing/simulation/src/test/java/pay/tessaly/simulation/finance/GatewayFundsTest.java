@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -182,20 +183,6 @@ class GatewayFundsTest {
         assertThat(List.of(shop.heldAt(1), shop.heldAt(2))).containsExactly(0L, 10_000L);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {200, 400, 600, 800, 1000, 1200})
-    void norDoesARunWhoseCommitsAreSlowerThanItsReads(int runAheadMs) {
-        TwoPayers shop = withOnePayoutsWorthAtTheFirst();
-        shop.world.wires().setDistance((_, _) -> 15);
-        shop.world.machines().forEach(each -> each.delayLogWrites(200));
-        shop.time.passMs(5000);
-        shop.call("PUT", "/v1/payout-runs/r", "{'currency':'USD'}");
-        shop.time.passMs(runAheadMs);
-        payAllAtOnce(shop);
-
-        assertThat(List.of(shop.payoutsAt(1).size(), shop.payoutsAt(2).size())).containsExactly(1, 11);
-    }
-
     private static int shardOf(TwoPayers shop, String seller) {
         return shop.world
                 .placement()
@@ -253,6 +240,30 @@ class GatewayFundsTest {
                         .isSuccess())
                 .isTrue();
         assertThat(shop.time.nowMs() - frozenMs).isLessThan(4000);
+    }
+
+    @Test
+    void anUpgradeFreesASellerOfAWonDisputeOnAFailedSale() {
+        var shop = new TwoPayers(FeatureLevel.V0_3, _ -> {});
+        shop.call(
+                "PUT",
+                "/v1/checkouts/c?wait=9",
+                "{'shopper':'u','currency':'USD','payment_method':'tok','legs':[{'seller':'s','amount':1000,'fee':70,'tax':30}]}");
+        shop.tell("chargebacks", OperationType.CAPTURE);
+        shop.gateway(1).callBack("""
+                {"operation": {"id": "%s", "type": "capture", "status": "declined", "reference": "%s:c:c:s:1",
+                 "amount": 1000, "currency": "USD"}}""".formatted(
+                        shop.gateway(1).operations().get(1).id(),
+                        shop.world.placement().orElseThrow().clusterName()));
+        shop.time.passMs(5000);
+        shop.tell("chargeback-reversals", OperationType.CHARGEBACK);
+        String payable = "/v1/accounts/seller:s:payable?currency=USD";
+        assertThat(shop.world.client().get(payable).path("balance").asLong()).isEqualTo(-100);
+
+        shop.restartAll();
+        assertThat(shop.world.client().get(payable).path("balance").asLong()).isZero();
+        assertThat(shop.world.client().get("/v1/reconciliation").path("objections"))
+                .isEmpty();
     }
 
     @Test

@@ -9,7 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.gateway.GatewayProfile;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import tools.jackson.databind.JsonNode;
 
 /** The feed has a row under one of the cluster's references that no call explains. */
@@ -114,6 +116,46 @@ class ForeignRowsTest extends DoubtWorld {
                         .map(event -> event.path("id")))
                 .hasSize(2)
                 .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "capture_failure, 1",
+        "capture_failure capture_failure, 2",
+        "capture_failure capture, 0",
+        "capture capture_failure, 0",
+        "capture capture_failure capture_failure, 1"
+    })
+    void aDeclinedCapturesRowsMustComeInAPair(String types, int openBreaks) {
+        order(CHECKOUT, "tok_decline_capture");
+        time.passMs(20_000);
+        OperationRecord declined = world.gateway().operations().stream()
+                .filter(each -> "order".equals(each.checkout()) && "a".equals(each.seller()))
+                .findFirst()
+                .orElseThrow();
+        String row = "%s,%%s,%s:c:order:a:1,%s,USD,1000,t"
+                .formatted(declined.id(), world.placement().orElseThrow().clusterName(), declined.parent());
+        List<String> all = List.of(types.split(" ", -1));
+        for (int count = 1; count <= all.size(); count++) {
+            addRow(all.stream().limit(count).map(row::formatted).toArray(String[]::new));
+        }
+
+        assertBooks(
+                1500
+                        + all.stream()
+                                .mapToLong(type -> type.equals("capture") ? 1000 : -1000)
+                                .sum(),
+                openBreaks);
+    }
+
+    @Test
+    @ExpectedToFail(value = "lasting-cut-passes-for-the-end", withExceptions = AssertionError.class)
+    void aRowThatIsOnlyWithheldOpensNoBreak() {
+        addRow();
+        order(CHECKOUT, "tok");
+        time.passMs(60_000);
+
+        assertThat(breaks()).isEmpty();
     }
 
     private void settleADeclinedPayout() {

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -46,6 +47,24 @@ class OtherAccountTest {
         assertThat(time.passUntil(world::isReady, 5000)).isTrue();
     }
 
+    @Test
+    void aKeyThatReplacesARevokedOneMustShowTheHold() {
+        world.found();
+        order("c", "\"payment_method\": \"tok\", \"capture\": \"manual\"");
+        time.passMs(10_000);
+        String feed = world.gateway().settlements();
+        world.gateway()
+                .intercept(request -> "Bearer another".equals(request.headers().get("authorization"))
+                        ? requireNonNullElse(
+                                DoubtWorld.pageOf(feed, request), DoubtWorld.json(200, "{\"operations\": []}"))
+                        : DoubtWorld.json(401, "{}"));
+
+        assertThat(world.client()
+                        .await("PUT", "/v1/gateways/gateway-1", "{\"key\": \"another\"}")
+                        .text("code"))
+                .isEqualTo("other_account");
+    }
+
     private void sellAtTheSecondOfTwoNames(String... statesOfFirst) {
         world.addGateway();
         world.found();
@@ -70,6 +89,31 @@ class OtherAccountTest {
 
     @Test
     @ExpectedToFail(value = "retired-twin-disables-the-live-gateway", withExceptions = AssertionError.class)
+    void aTransferFromBeforeTheFirstSaleIsBookedOnce() {
+        world.addGateway();
+        world.found();
+        payInUnderBothNames();
+
+        assertThat(world.client().get("/v1/late-facts").path("late_facts")).hasSize(1);
+    }
+
+    @Test
+    void soIsALaterOne() {
+        sellAtTheSecondOfTwoNames();
+        payInUnderBothNames();
+
+        assertThat(world.client().get("/v1/late-facts").path("late_facts")).hasSize(1);
+        assertThat(world.client().get("/v1/reconciliation").path("objections")).isEmpty();
+    }
+
+    private void payInUnderBothNames() {
+        CardGateway account = world.gateways().getLast();
+        account.control("POST", "/sim/bank-transfers", "{\"currency\": \"USD\", \"amount\": 500}");
+        world.gateway().intercept(request -> DoubtWorld.pageOf(account.settlements(), request));
+        time.passMs(30_000);
+    }
+
+    @Test
     void andItsRowsAreNoBreaksUnderTheOther() {
         sellAtTheSecondOfTwoNames("draining", "retired");
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
@@ -82,6 +83,19 @@ class RereadingTest extends DoubtWorld {
 
         assertThat(readsIn(180_000)).isLessThanOrEqualTo(5 * 181);
         assertThat(lateFacts()).containsExactly("capture_failure");
+    }
+
+    @Test
+    @ExpectedToFail(value = "late-failure-without-callback-is-unseen", withExceptions = AssertionError.class)
+    void failuresAllOverALongFeedAreBookedWithinAMinute() {
+        sell(400);
+        time.passMs(20_000);
+        List<OperationRecord> captures = made(OperationType.CAPTURE);
+        failSilently(
+                IntStream.range(0, 8).mapToObj(each -> captures.get(100 * each)).toArray(OperationRecord[]::new));
+        time.passMs(59_000);
+
+        assertThat(lateFacts()).hasSize(8);
     }
 
     @Test
