@@ -71,5 +71,6 @@ If the store still takes longer for a segment than the shard takes to fill one, 
 | `epochs/N/base/SHARD/` | Its state, from the start of each leader's term and about every five minutes | Until 10 to 20 minutes after the next |
 | `epochs/N/log/` | What one node's leaders have committed, at most every 5 ms to a folder, and every 50 ms to a bucket | While a base needs it |
 | `epochs/N/placement/` | The members, shards and settings | Like a base |
+| `epochs/N/head/` | [How far each node has come](bugs/archive-tail-loss-is-unseen.md) | While the epoch lasts |
 | `epochs/N/cut/` | The cuts of a trailing archive | Like a base |
 | `opened`, `sealed` | Marks of the cluster's start and end | For good |

@@ -16,7 +16,7 @@ plant split-unarchived gates split/Filler 'leader.gate().whenArchived(() -> rout
   'router.write(shard, command, reply);'
 plant split-unplaced gates upload/ShardUploader 'if (isPlaced())' 'if (true)'
 plant no-refusal-for-the-store store-outage upload/ArchiveGate 'isBehind() ? WRITE_REFUSED : null' null
-plant full-store-goes-unseen store-outage upload/Uplink 'log.probeIfIdle(probe);' ''
+plant full-store-goes-unseen store-outage upload/Uplink 'log.probeIfIdle();' ''
 plant backlog-has-no-cap long-outages upload/LogUploader 'heldBytes.get() >= maxHeldBytes' false
 plant trust-any-folder unshared-folder upload/Lease 'if (isRightStore)' 'if (true)'
 plant sweep-needed-logs retention control/Sweeper 'neededFrom.getOrDefault(run, Long.MAX_VALUE)' Long.MAX_VALUE

@@ -28,7 +28,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
-import pay.tessaly.engine.admission.PendingWrites;
+import pay.tessaly.engine.admission.QueueShare;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.Era;
@@ -60,7 +60,7 @@ public final class Exchange {
     private final long startedMs;
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
-    private @Nullable PendingWrites newWork;
+    private @Nullable QueueShare newWork;
     private ReadBudget.@Nullable Reservation reservation;
     private Request request;
     private boolean answered;
@@ -212,8 +212,9 @@ public final class Exchange {
      * It throws nothing, since under overload most requests end here.
      */
     public boolean admitAt(Shard shard) {
-        PendingWrites queue =
-                admission.queueOf(shard.id(), placement().shards(shard.kind()).size(), startedMs);
+        QueueShare queue = admission
+                .queueOf(shard.id(), placement().shards(shard.kind()).size(), startedMs)
+                .share(request.method().equals("PUT"));
         boolean hasRoom = queue.admits(startedMs);
         if (!hasRoom) {
             refuse(Problem.of(AT_CAPACITY), AT_CAPACITY_RESPONSE);

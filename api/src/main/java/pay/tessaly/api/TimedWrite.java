@@ -2,18 +2,18 @@ package pay.tessaly.api;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.admission.PendingWrites;
+import pay.tessaly.engine.admission.QueueShare;
 
-/** Counts one write among its shard's {@link PendingWrites}, until the shard's first answer. */
+/** Counts one write in its {@link QueueShare}, until the shard's first answer. */
 final class TimedWrite {
     private final Reactor reactor;
     private final int shard;
     private final int leader;
     private final long sentMs;
-    private @Nullable PendingWrites queue;
+    private @Nullable QueueShare queue;
 
     /** @param queue null unless it is new work */
-    TimedWrite(Reactor reactor, int shard, @Nullable PendingWrites queue) {
+    TimedWrite(Reactor reactor, int shard, @Nullable QueueShare queue) {
         this.reactor = reactor;
         this.shard = shard;
         this.queue = queue;

@@ -69,7 +69,9 @@ public final class Server {
         meters = new NodeMeters(host);
         node = new Node(config.node(), host, ShardKinds.SPLITTABLE, this::stateMachine);
         node.archive()
-                .cutBy(new CutPlan(CutOrder::of, placement -> new Instruction.Cut(BarrierQuery.bookmark(placement))));
+                .cutBy(new CutPlan(
+                        CutOrder::of,
+                        (placement, ageMs) -> new Instruction.Cut(BarrierQuery.bookmark(placement, ageMs))));
         gateways = new NodeGateways(config, dialer, node, meters, feedSorter);
         gateways.start();
         new LossPause(

@@ -51,8 +51,9 @@ record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
             throw new Problem(
                     409,
                     "may_be_copy",
-                    "the store is a copy, or the old nodes used another address for it, so they may have gone on past its seal; run `tpay promote --recover`,"
-                            + " or `--no-recover` if it is the same store or they had stopped for good before it was copied");
+                    placement.settings().get(StandbySetting.FROM_COPY)
+                            + ". The old nodes may have gone on past its seal; run `tpay promote --recover`,"
+                            + " or `--no-recover` if it has all that they ever wrote, and they have stopped for good");
         } else {
             unarchived.find(exchange, decided);
         }

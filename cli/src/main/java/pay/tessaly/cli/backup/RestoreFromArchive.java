@@ -34,7 +34,7 @@ final class RestoreFromArchive {
         this.folders = folders;
         cache = folders.beside(".cache");
         var archives = new Archives(ArchiveKey.fromEnvironment(RestoreFromArchive::secret), Path.of(""));
-        archive = new ArchiveRestore(archives.apply(url), url, cluster, new RealForeground());
+        archive = new ArchiveRestore(archives, url, cluster, new RealForeground());
         if (acceptsLoss) {
             archive.acceptLoss();
         }

@@ -12,7 +12,7 @@ public final class StandbySetting {
     /** The value for a cluster that can never be promoted. */
     public static final String DRILL = "drill";
 
-    /** Set if the take-over sealed a copy of the store, or another address than the old nodes use, so that they may not have seen the seal. */
+    /** Why the take-over may have sealed only a copy of the store, whose seal the old nodes never see. Unset if nothing suggests that. */
     public static final String FROM_COPY = "standby-from-copy";
 
     private StandbySetting() {}

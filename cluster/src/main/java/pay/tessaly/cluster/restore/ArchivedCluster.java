@@ -11,10 +11,12 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Mark;
@@ -22,6 +24,8 @@ import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.archive.layout.Segment;
 import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.archive.layout.StoredPlacement;
+import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.store.ShardFiles;
 
 /** What a store has of one cluster, in one epoch. The cluster may still be adding to it. */
@@ -33,10 +37,12 @@ public final class ArchivedCluster {
     private static final int LISTINGS_AT_ONCE = 128;
 
     private final BlockingStore store;
+    private final @Nullable BlockingStore secondStore;
     private final Names names;
     private final Names.Epoch epoch;
 
-    private ArchivedCluster(BlockingStore store, Names names, Names.Epoch epoch) {
+    private ArchivedCluster(BlockingStore store, @Nullable BlockingStore secondStore, Names names, Names.Epoch epoch) {
+        this.secondStore = secondStore;
         this.store = store;
         this.names = names;
         this.epoch = epoch;
@@ -49,13 +55,23 @@ public final class ArchivedCluster {
 
     /** Those of which the store has anything by now, newest first. */
     List<ArchivedCluster> epochs() {
-        return epochsOf(store, names).toList();
+        return epochsOf(store, names)
+                .map(each -> new ArchivedCluster(store, secondStore, names, each.epoch))
+                .toList();
+    }
+
+    /** The same, with any other store that has its second copies. That is asked only for what the archive lacks. */
+    public ArchivedCluster withSecondStore(Function<String, ObjectStore> stores) {
+        String url = placement().placement().settings().get(Tiering.SPARE_STORE);
+        return url == null
+                ? this
+                : new ArchivedCluster(store, new BlockingStore(stores.apply(url), store.foreground()), names, epoch);
     }
 
     private static Stream<ArchivedCluster> epochsOf(BlockingStore store, Names names) {
         return Names.numbersIn(store.list(names.epochs())).reversed().stream()
                 .map(names::epoch)
-                .map(epoch -> new ArchivedCluster(store, names, epoch));
+                .map(epoch -> new ArchivedCluster(store, null, names, epoch));
     }
 
     boolean hasPlacement() {
@@ -130,7 +146,11 @@ public final class ArchivedCluster {
 
     /** The last object of each node's log, which says what that node had noted as stored. */
     Stream<LogObject> lastObjects() {
-        List<String> last = logEnds(runs()).entrySet().stream()
+        return lastObjectsOf(runs());
+    }
+
+    private Stream<LogObject> lastObjectsOf(List<Long> runs) {
+        List<String> last = logEnds(runs).entrySet().stream()
                 .filter(end -> end.getValue() >= 0)
                 .map(end -> new LogObject.Name(end.getKey(), end.getValue()).in(epoch))
                 .toList();
@@ -139,10 +159,24 @@ public final class ArchivedCluster {
 
     /** What each node has noted as stored, apart from its log. */
     Stream<LogObject> heads() {
-        List<String> heads = Names.numbersIn(store.list(epoch.heads())).stream()
-                .map(epoch::head)
-                .toList();
-        return store.findAll(heads, LogObject::read).stream().flatMap(Optional::stream);
+        List<String> heads = runsWithHeads().stream().map(epoch::head).toList();
+        return store.findAll(heads, LogObject::read).stream()
+                .map(head -> head.orElseThrow(() -> BlockingStore.missing("in " + epoch.heads())));
+    }
+
+    private List<Long> runsWithHeads() {
+        return Names.numbersIn(store.list(epoch.heads()));
+    }
+
+    /** A head is among the newest objects, so it may be lost with those that it tells of. */
+    void requireHeads() {
+        List<Long> headless = new ArrayList<>(runs());
+        headless.removeAll(runsWithHeads());
+        for (long run : headless) {
+            if (lastObjectsOf(List.of(run)).anyMatch(LogObject::hasHead)) {
+                throw BlockingStore.missing(epoch.head(run));
+            }
+        }
     }
 
     /** Whether one is missing before this object, of those that were still under way when the log's last was made. */
@@ -162,7 +196,7 @@ public final class ArchivedCluster {
     }
 
     private void readHistory(Names owner, int shard, long from, long upTo, Consumer<Segment> sink) {
-        List<Segment.Name> segments = unbrokenSegments(owner, shard, from, upTo);
+        List<Segment.Name> segments = segmentsOf(owner, shard, from, upTo, upTo);
         long reached = segments.isEmpty() ? from : segments.getLast().to();
         if (reached < upTo) {
             throw new RestoreException("the object in " + owner.history(shard) + " that holds byte " + reached
@@ -190,24 +224,43 @@ public final class ArchivedCluster {
     }
 
     private CompletableFuture<Optional<Segment>> startFind(Names owner, Segment.Name name) {
-        var first = store.startFind(name.in(owner), Segment::read);
-        return Segment.eitherCopy(first, () -> store.startFind(name.under(owner.spares(name.shard())), Segment::read));
+        String spare = name.under(owner.spares(name.shard()));
+        var own = Segment.eitherCopy(
+                store.startFind(name.in(owner), Segment::read), () -> store.startFind(spare, Segment::read));
+        return secondStore == null ? own : Segment.eitherCopy(own, () -> secondStore.startFind(spare, Segment::read));
     }
 
     /** How far whole segments cover a shard's history, without passing this position. */
     long segmentsEnd(int shard, long limit) {
-        return unbrokenSegments(names, shard, ShardFiles.START, limit).stream()
+        long listedUpTo = listed(store, names.history(shard), shard)
+                .mapToLong(Segment.Name::to)
+                .max()
+                .orElse(0);
+        return segmentsOf(names, shard, ShardFiles.START, limit, Math.min(limit, listedUpTo)).stream()
                 .mapToLong(Segment.Name::to)
                 .filter(to -> to <= limit)
                 .max()
                 .orElse(ShardFiles.START);
     }
 
+    /** @param needed the second store is asked too if the archive's own segments end before this */
+    private List<Segment.Name> segmentsOf(Names owner, int shard, long from, long upTo, long needed) {
+        List<Segment.Name> own = Stream.of(owner.history(shard), owner.spares(shard))
+                .flatMap(folder -> listed(store, folder, shard))
+                .toList();
+        List<Segment.Name> chain = unbroken(own.stream(), from, upTo);
+        return secondStore == null || (chain.isEmpty() ? from : chain.getLast().to()) >= needed
+                ? chain
+                : unbroken(Stream.concat(own.stream(), listed(secondStore, owner.spares(shard), shard)), from, upTo);
+    }
+
+    private static Stream<Segment.Name> listed(BlockingStore in, String folder, int shard) {
+        return Segment.Name.allIn(in.list(folder), shard).stream();
+    }
+
     /** An inherited segment spans many. A cluster that has since written its own doesn't need it, so the shortest is taken. */
-    private List<Segment.Name> unbrokenSegments(Names owner, int shard, long from, long upTo) {
-        ArrayDeque<Segment.Name> later = Stream.of(owner.history(shard), owner.spares(shard))
-                .flatMap(folder -> Segment.Name.allIn(store.list(folder), shard).stream())
-                .sorted(Comparator.comparingLong(Segment.Name::from))
+    private static List<Segment.Name> unbroken(Stream<Segment.Name> listed, long from, long upTo) {
+        ArrayDeque<Segment.Name> later = listed.sorted(Comparator.comparingLong(Segment.Name::from))
                 .collect(Collectors.toCollection(ArrayDeque::new));
         PriorityQueue<Segment.Name> begun =
                 new PriorityQueue<>(Comparator.comparingLong(name -> name.to() - name.from()));

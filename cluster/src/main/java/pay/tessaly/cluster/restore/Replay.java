@@ -88,6 +88,9 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
      * @param isComplete whether it must have all that was confirmed
      */
     public Start newestStart(boolean isComplete) {
+        if (isComplete) {
+            cluster.requireHeads();
+        }
         Map<Integer, Long> reliedOn = new HashMap<>();
         Stream.concat(isComplete ? cluster.heads() : Stream.empty(), cluster.lastObjects())
                 .forEach(last -> {

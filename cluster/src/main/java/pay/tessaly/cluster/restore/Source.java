@@ -3,6 +3,7 @@ package pay.tessaly.cluster.restore;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.StoredCut;
@@ -62,5 +63,10 @@ public record Source(
         return cut != null
                 ? cut.atMs()
                 : epoch.lastObjects().mapToLong(LogObject::atMs).reduce(0, Math::max);
+    }
+
+    /** The time of day at which a node last wrote to it, as each does every second. Empty if they ran release 0.5. */
+    public OptionalLong lastWrittenMs() {
+        return epoch.heads().mapToLong(LogObject::atMs).max();
     }
 }

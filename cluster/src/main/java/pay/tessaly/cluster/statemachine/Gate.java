@@ -61,9 +61,15 @@ public interface Gate {
      * Answers with the place in the archive of the last entry that is applied, once that is stored.
      *
      * @param stint changes whenever the shard's ids do
+     * @param cutAgeMs how old the shard's place in the last stored cut is, or 0 if that is unknown
      */
-    default void bookmark(long stint, Consumer<Answer> reply) {
+    default void bookmark(long stint, long cutAgeMs, Consumer<Answer> reply) {
         reply.accept(Answer.unavailable("there is no archive"));
+    }
+
+    /** Whether a restore of a trailing archive would lose too much of this shard, although the store is well. */
+    default boolean isCutOverdue() {
+        return false;
     }
 
     /** Whether the cluster was restored from an archive, and isn't promoted. */

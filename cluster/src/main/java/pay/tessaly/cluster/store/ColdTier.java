@@ -1,11 +1,14 @@
 package pay.tessaly.cluster.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory;
 
 /**
@@ -67,7 +70,14 @@ public final class ColdTier {
 
     private void outline(long from, byte[] own, ShardHistory.Evictable rule) {
         KeyIndex index = file.get().index();
-        outlines().put(outlines().make(from, own, item -> rule.test(item, () -> index.hasLater(item))));
+        outlines().put(outlines().make(from, own, item -> rule.test(item, () -> index.hasLater(item, this::keyAt))));
+    }
+
+    /** For a record that is indexed, and has no outline. */
+    private String keyAt(long position) {
+        HistoryFile history = file.get();
+        byte[] records = history.records(position, history.index().coveredUpTo(), 1);
+        return requireNonNull(HistoryFile.next(new Decoder(records), position)).key();
     }
 
     public boolean hasUnfreedBefore(long position) {

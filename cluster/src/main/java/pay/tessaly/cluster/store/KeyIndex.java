@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +81,15 @@ final class KeyIndex {
         return search(key, hash, records);
     }
 
-    /** For the worker, which needs no lock. It goes by the hashes alone. */
-    boolean hasLater(Item item) {
-        return search(item.key(), hashing.of(item.key()), (_, _, position) -> position > item.position() ? item : null)
+    /** For the worker, which needs no lock. */
+    boolean hasLater(Item item, LongFunction<String> keyAt) {
+        return search(
+                        item.key(),
+                        hashing.of(item.key()),
+                        (key, _, position) -> position > item.position()
+                                        && keyAt.apply(position).equals(key)
+                                ? item
+                                : null)
                 != null;
     }
 

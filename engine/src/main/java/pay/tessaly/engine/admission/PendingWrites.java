@@ -53,6 +53,8 @@ public final class PendingWrites {
     private final DecayingRate saves = new DecayingRate(PACE_WINDOW_MS);
     private final DecayingRate usual = new DecayingRate(30_000);
     private final DecayingRate refused = new DecayingRate(1000);
+    private final QueueShare payments = new QueueShare(this);
+    private final QueueShare captures = payments.rest();
     private int waiting;
     private double riseTokens;
     private long updatedMs;
@@ -79,6 +81,10 @@ public final class PendingWrites {
         updatedMs = nowMs;
         pressedMs = nowMs;
         progressMs = nowMs;
+    }
+
+    public QueueShare share(boolean ofNewPayments) {
+        return ofNewPayments ? payments : captures;
     }
 
     public synchronized boolean admits(long nowMs) {

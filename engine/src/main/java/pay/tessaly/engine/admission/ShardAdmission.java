@@ -193,6 +193,9 @@ public final class ShardAdmission {
         if (newSaga && leader.isDiskNearlyFull()) {
             return "a node's disk is nearly full";
         }
+        if (leader.gate().isCutOverdue()) {
+            return "the trailing archive is over 5 s behind, since the cluster is overloaded or a shard has no leader";
+        }
         return leader.backlogMs() > PendingWrites.STALL_MS ? Answer.AT_CAPACITY : caps.reached(newSaga);
     }
 }

@@ -96,7 +96,7 @@ public final class BackupBarrier {
             }
             case TAKE -> reply.accept(take(query.id()));
             case READ -> reply.accept(read(query.id(), query.from()));
-            case BOOKMARK -> leader.gate().bookmark(leader.firstEntry(), reply);
+            case BOOKMARK -> leader.gate().bookmark(leader.firstEntry(), query.id(), reply);
         }
     }
 

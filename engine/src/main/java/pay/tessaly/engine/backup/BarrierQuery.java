@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 
 /** What a backup asks of a shard's leader. */
@@ -14,14 +15,17 @@ public record BarrierQuery(Step step, long id, int from) implements Encodable {
         TAKE,
         /** The image's bytes from {@code from}. */
         READ,
-        /** For a cut of the archive, with {@code from} as in {@link #HOLD}. Since V0_5. */
+        /** For a cut of the archive, with {@code from} as in {@link #HOLD}. Since V0_5. From V0_6, {@code id} is the age of the shard's last cut. */
         BOOKMARK;
 
         static final List<Step> ALL = List.of(values());
     }
 
-    public static BarrierQuery bookmark(Placement placement) {
-        return new BarrierQuery(Step.BOOKMARK, 0, placement.workingShards().size());
+    public static BarrierQuery bookmark(Placement placement, long cutAgeMs) {
+        return new BarrierQuery(
+                Step.BOOKMARK,
+                placement.featureLevel().atLeast(FeatureLevel.V0_6) ? cutAgeMs : 0,
+                placement.workingShards().size());
     }
 
     /** Whether this begins a backup that would lack a shard. A split ends a hold, so no later step needs to ask. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.Part;
@@ -56,7 +57,7 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
         return new HistoryPiece(query.from, scan.next, reach, scan.records);
     }
 
-    private static final class Scan implements Predicate<ShardHistory.Item> {
+    static final class Scan implements Predicate<ShardHistory.Item> {
         final List<Part> parts;
         final Query query;
         final List<Copied> records = new ArrayList<>();
@@ -71,8 +72,20 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
             next = query.from;
         }
 
+        /** A miss ends the piece, since a scan that began again would need all its pages in the cache at once. */
         @Override
         public boolean test(ShardHistory.Item item) {
+            try {
+                return take(item);
+            } catch (Evicted miss) {
+                if (scanned == 0) {
+                    throw miss;
+                }
+                return false;
+            }
+        }
+
+        private boolean take(ShardHistory.Item item) {
             if (isWanted(item)) {
                 hasHandover = item.kind() == Stored.HANDOVER
                         && HandoverPart.read(item).isLast();

@@ -1,10 +1,12 @@
 package pay.tessaly.node.restore;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ public final class ArchiveRestore {
     /** A running cluster's new leader, split or deletion can spoil a reading. The next has little to fetch, and so is short. */
     private static final int MAX_READINGS = 8;
 
+    /** A take-over that begins later than this after the cluster's last write needs the operator's word that the cluster ended then. */
+    private static final long MAX_SILENCE_MS = 10 * 60_000;
+
     /**
      * @param settings the changes that the new cluster starts with
      * @param endMs the time of day up to which it has everything
@@ -56,11 +61,12 @@ public final class ArchiveRestore {
     private boolean acceptsLoss;
 
     /** @param meant which of the store's clusters, if it has several */
-    public ArchiveRestore(ObjectStore store, String url, @Nullable String meant, Foreground foreground) {
+    public ArchiveRestore(
+            Function<String, ObjectStore> stores, String url, @Nullable String meant, Foreground foreground) {
         this.url = url;
         this.foreground = foreground;
-        succession = new Succession(new BlockingStore(store, foreground));
-        cluster = succession.liveCluster(meant);
+        succession = new Succession(new BlockingStore(stores.apply(url), foreground));
+        cluster = succession.liveCluster(meant).withSecondStore(stores);
     }
 
     /** From now on the archive may lack its newest objects, and is restored as a backup is. */
@@ -99,6 +105,7 @@ public final class ArchiveRestore {
      */
     public Copy takeOver(Disk work, long newClusterId, Runnable beforeSeal) {
         succession.requireConditionalWrites(cluster);
+        long begunMs = foreground.wallMs();
         var _ = untilSteady(() -> {
             Source source = source();
             try (Replay<OfflineShard> replay = open(source, work)) {
@@ -115,9 +122,21 @@ public final class ArchiveRestore {
         ArchiveSetting.Stage stage = old.stage().trails() ? ArchiveSetting.Stage.CATCHING_UP : ArchiveSetting.Stage.ON;
         copy.settings.putAll(
                 ArchiveMove.continuing(new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url)));
-        copy.settings.put(StandbySetting.FROM_COPY, old.url().equals(url) && !succession.isCopy(cluster) ? "" : "yes");
+        copy.settings.put(StandbySetting.FROM_COPY, whyItMayBeACopy(copy.source, begunMs));
         copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(old.clusterId(), copy.endMs));
         return copy;
+    }
+
+    /** Empty if nothing suggests that. A snapshot has the store's address and stamps, so only its age can give it away. */
+    private String whyItMayBeACopy(Source source, long begunMs) {
+        if (!source.newest().url().equals(url) || succession.isCopy(cluster)) {
+            return "the store is a copy, or the old nodes used another address for it";
+        }
+        long writtenMs = source.lastWrittenMs().orElse(begunMs);
+        return begunMs - writtenMs > MAX_SILENCE_MS
+                ? "the store may be a snapshot, since nothing was written to it after "
+                        + Instant.ofEpochMilli(writtenMs)
+                : "";
     }
 
     /** A running cluster may spoil each such reading, which must not keep it from being taken over. */

@@ -12,4 +12,11 @@ import pay.tessaly.cluster.placement.Shard;
  * @param order groups every shard but the directory. None may be cut earlier than one in a group before its own
  * @param query is answered with a {@link pay.tessaly.cluster.archive.upload.Bookmark}, or refused by a leader that has given ids to a shard which the placement lacks
  */
-public record CutPlan(Function<Placement, List<List<Shard>>> order, Function<Placement, Encodable> query) {}
+public record CutPlan(Function<Placement, List<List<Shard>>> order, Query query) {
+    /** Makes the question to one shard. */
+    @FunctionalInterface
+    public interface Query {
+        /** @param cutAgeMs how much a restore would lose of that shard, or 0 if that is unknown */
+        Encodable of(Placement placement, long cutAgeMs);
+    }
+}

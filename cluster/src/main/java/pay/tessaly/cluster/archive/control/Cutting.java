@@ -35,19 +35,21 @@ final class Cutting {
     /**
      * @param firsts by shard, the bookmarks that its spans start from
      * @param isWhole false if it only extends an earlier one
+     * @param askedMs by shard, a time up to which it has all
      */
-    record Taken(StoredCut cut, Map<Integer, Bookmark> firsts, boolean isWhole) {}
+    record Taken(StoredCut cut, Map<Integer, Bookmark> firsts, boolean isWhole, Map<Integer, Long> askedMs) {}
 
     private final Reactor reactor;
     private final Uplink uplink;
     private final Placement placement;
-    private final Encodable query;
+    private final CutPlan.Query query;
     private final ArrayDeque<List<Shard>> groups;
     private final @Nullable Taken last;
 
     private final Consumer<@Nullable Taken> then;
     private final Map<Integer, Bookmark> firsts = new HashMap<>();
     private final Map<Integer, StoredCut.Span> spans = new TreeMap<>();
+    private final Map<Integer, Long> askedMs = new HashMap<>();
     private long atMs;
     private boolean isWhole = true;
     private int unanswered;
@@ -60,7 +62,7 @@ final class Cutting {
         this.uplink = uplink;
         this.then = then;
         placement = reactor.view().newest();
-        query = plan.query().apply(placement);
+        query = plan.query();
         groups = new ArrayDeque<>(plan.order().apply(placement));
         atMs = reactor.loop().wallMs();
     }
@@ -88,12 +90,17 @@ final class Cutting {
         if (shards.isEmpty()) {
             next.run();
         }
-        shards.forEach(shard -> reactor.router().read(shard.id(), query, Uplink.BEHIND_MS, answer -> {
+        shards.forEach(shard -> reactor.router().read(shard.id(), queryTo(shard), Uplink.BEHIND_MS, answer -> {
             note.accept(shard.id(), answer instanceof Answer.Ok ok ? Bookmark.read(ok.body()) : null);
             if (--unanswered == 0 && !over) {
                 next.run();
             }
         }));
+    }
+
+    private Encodable queryTo(Shard shard) {
+        Long cutMs = last == null ? null : last.askedMs.get(shard.id());
+        return query.of(placement, cutMs == null ? 0 : reactor.loop().nowMs() - cutMs);
     }
 
     private void noteFirst(int shard, @Nullable Bookmark bookmark) {
@@ -125,17 +132,23 @@ final class Cutting {
         isWhole = false;
         atMs = earlier.cut.atMs();
         firsts.putAll(earlier.firsts);
+        askedMs.putAll(earlier.askedMs);
         earlier.cut.spans().forEach(span -> spans.put(span.base().shard(), span));
         goOn();
     }
 
     private void goOn() {
         if (!groups.isEmpty()) {
+            groups.element()
+                    .forEach(shard -> askedMs.put(shard.id(), reactor.loop().nowMs()));
             ask(groups.remove(), this::noteSecond, this::goOn);
         } else {
             var cut = new StoredCut(atMs, placement, List.copyOf(spans.values()));
             uplink.calls(reactor.loop(), () -> !over)
-                    .put(cut.nameIn(uplink.epoch()), cut.toBytes(), () -> finish(new Taken(cut, firsts, isWhole)));
+                    .put(
+                            cut.nameIn(uplink.epoch()),
+                            cut.toBytes(),
+                            () -> finish(new Taken(cut, firsts, isWhole, askedMs)));
         }
     }
 

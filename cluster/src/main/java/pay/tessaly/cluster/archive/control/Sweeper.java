@@ -27,6 +27,7 @@ import pay.tessaly.cluster.placement.ArchiveSetting;
  *   <li>So does a cut, and a base stays while a cut that is left may need it.
  *   <li>A log object goes, after the bases, if the last sweep saw it and no base that is left comes before it. A base that
  *       is still on its way may name it, but one that takes half a pause doesn't count.
+ *   <li>A head stays while its epoch lasts, since its node may still be running.
  *   <li>Nothing more goes in a sweep once a listing lacks what must be there.
  * </ul>
  *
@@ -169,7 +170,7 @@ final class Sweeper {
 
     private void sweepRun(long run, Runnable then) {
         long keptFrom = Math.min(seenUpTo.getOrDefault(run, 0L), neededFrom.getOrDefault(run, Long.MAX_VALUE));
-        Runnable last = keptFrom > 0 && !neededFrom.containsKey(run) ? () -> delete(epoch.head(run), then) : then;
+        Runnable last = isOver && keptFrom > 0 ? () -> delete(epoch.head(run), then) : then;
         calls.list(epoch.pages(run), listing -> {
             List<Long> pages = Names.numbersIn(listing);
             inTurn(

@@ -15,9 +15,11 @@ import pay.tessaly.cluster.store.LogPosition;
  * @param atMs the time of day at which it was made
  * @param stored the run's objects with lower numbers were all stored when this one was made. So if one is missing, it was lost
  * @param placement the version of the last placement that the run had stored by then, or 0
- * @param counted for each shard that the run has led, the last entry that counted as archived by then
+ * @param counted for each shard that the run has led, the last entry that was stored by then
+ * @param hasHead whether the run stored a head before its first object. Release 0.5 did not, and stops reading before this
  */
-public record LogObject(long atMs, long stored, long placement, List<Counted> counted, List<Entry> entries)
+public record LogObject(
+        long atMs, long stored, long placement, List<Counted> counted, List<Entry> entries, boolean hasHead)
         implements Encodable {
     /** How many objects share a folder, so that a run's last one is found by two short listings. */
     public static final int PAGE_OBJECTS = 1000;
@@ -48,7 +50,8 @@ public record LogObject(long atMs, long stored, long placement, List<Counted> co
                 .number(stored)
                 .number(placement)
                 .list(counted, (each, to) -> each.entry.write(to.number(each.shard)))
-                .list(entries, (entry, to) -> entry.item.write(to.number(entry.shard)));
+                .list(entries, (entry, to) -> entry.item.write(to.number(entry.shard)))
+                .flag(hasHead);
     }
 
     public static LogObject read(Decoder in) {
@@ -58,6 +61,7 @@ public record LogObject(long atMs, long stored, long placement, List<Counted> co
                 in.number(),
                 in.number(),
                 in.list(from -> new Counted(from.count(), LogPosition.read(from))),
-                in.list(from -> new Entry(from.count(), LogItem.read(from))));
+                in.list(from -> new Entry(from.count(), LogItem.read(from))),
+                in.remaining() > 0 && in.flag());
     }
 }

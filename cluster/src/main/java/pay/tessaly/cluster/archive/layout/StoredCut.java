@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.archive.layout;
 
 import java.util.List;
+import java.util.Optional;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -31,6 +32,11 @@ public record StoredCut(long atMs, Placement placement, List<Span> spans) implem
         return Names.numbersIn(listing, 2).stream()
                 .map(numbers -> epoch.cut(numbers.get(0), numbers.get(1)))
                 .toList();
+    }
+
+    /** The time of day in an entry of such a listing, unless it is no cut's. */
+    public static Optional<Long> timeIn(String listed) {
+        return Names.numbersIn(List.of(listed), 2).stream().map(List::getLast).findFirst();
     }
 
     public Span spanOf(int shard) {

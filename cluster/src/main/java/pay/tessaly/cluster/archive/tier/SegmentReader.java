@@ -32,6 +32,11 @@ public final class SegmentReader implements StoredSegments {
         String of(Names cluster, int shard);
     }
 
+    /** Looks for a copy that one cluster has written. */
+    private interface Reading {
+        CompletableFuture<Optional<byte[]>> of(Tiering.Store owner);
+    }
+
     private final Function<String, ObjectStore> stores;
     private final View view;
     private final Map<Tiering.Store, Tiering.Store> predecessors = new ConcurrentHashMap<>();
@@ -51,7 +56,7 @@ public final class SegmentReader implements StoredSegments {
                         archives.stream().map(store -> readEither(store, part)),
                         Stream.ofNullable(Tiering.spareStore(view.newest()))
                                 .filter(store -> !archives.contains(store))
-                                .map(store -> readOwn(store, Names::spares, part)))
+                                .map(store -> readSecondStore(archives.getFirst(), store.url(), part)))
                 .map(reading -> reading.thenAccept(found -> found.ifPresent(first::complete)))
                 .toArray(CompletableFuture<?>[]::new);
         var _ = CompletableFuture.allOf(all).whenComplete((_, failure) -> {
@@ -96,11 +101,21 @@ public final class SegmentReader implements StoredSegments {
         return reading.thenApply(found -> found.isPresent() && Arrays.equals(found.get(), records));
     }
 
+    /** Only the archive says which clusters came before. */
+    private CompletableFuture<Optional<byte[]>> readSecondStore(
+            Tiering.Store archive, String url, StoredSegments.Part part) {
+        return readFrom(archive, owner -> readOwn(new Tiering.Store(owner.clusterId(), url), Names::spares, part));
+    }
+
     private CompletableFuture<Optional<byte[]>> readFrom(Tiering.Store store, Folder folder, StoredSegments.Part part) {
-        return readOwn(store, folder, part)
+        return readFrom(store, owner -> readOwn(owner, folder, part));
+    }
+
+    private CompletableFuture<Optional<byte[]>> readFrom(Tiering.Store store, Reading reading) {
+        return reading.of(store)
                 .thenCompose(found -> found.isPresent()
                         ? CompletableFuture.completedFuture(found)
-                        : readFromPredecessor(store, folder, part));
+                        : readFromPredecessor(store, reading));
     }
 
     private CompletableFuture<Optional<byte[]>> readOwn(Tiering.Store store, Folder folder, StoredSegments.Part part) {
@@ -115,11 +130,10 @@ public final class SegmentReader implements StoredSegments {
                 .thenApply(found -> found.filter(records -> records.length == length));
     }
 
-    private CompletableFuture<Optional<byte[]>> readFromPredecessor(
-            Tiering.Store store, Folder folder, StoredSegments.Part part) {
+    private CompletableFuture<Optional<byte[]>> readFromPredecessor(Tiering.Store store, Reading reading) {
         Tiering.Store known = predecessors.get(store);
         if (known != null) {
-            return readFrom(known, folder, part);
+            return readFrom(known, reading);
         }
         return stores.apply(store.url())
                 .get(new Names(store.clusterId()).predecessor())
@@ -130,7 +144,7 @@ public final class SegmentReader implements StoredSegments {
                     predecessors.put(
                             store,
                             new Tiering.Store(Mark.read(new Decoder(mark.get())).by(), store.url()));
-                    return readFromPredecessor(store, folder, part);
+                    return readFromPredecessor(store, reading);
                 });
     }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
@@ -31,6 +32,8 @@ public final class ArchiveGate implements Gate {
 
     /** The lag is noted at each tick that has new entries. Beyond so many notes it may be overstated. */
     private static final int MAX_NOTES = 64;
+
+    private static final long MAX_CUT_AGE_MS = 5000;
 
     private record Held(Caller caller, Answer answer, long sinceMs) {}
 
@@ -65,6 +68,9 @@ public final class ArchiveGate implements Gate {
     private int losses;
     private boolean holdsTransfers;
     private long unseenSinceMs = Long.MAX_VALUE;
+    /** When this shard was last cut, as far as it has heard. */
+    private long cutMs = Long.MIN_VALUE;
+
     private boolean hasCurrentSettings;
     private boolean ended;
 
@@ -259,7 +265,8 @@ public final class ArchiveGate implements Gate {
     }
 
     @Override
-    public void bookmark(long stint, Consumer<Answer> reply) {
+    public void bookmark(long stint, long cutAgeMs, Consumer<Answer> reply) {
+        cutMs = cutAgeMs == 0 ? cutMs : loop.nowMs() - cutAgeMs;
         Bookmark bookmark = bookmarkNow(stint);
         if (bookmark == null || ended) {
             reply.accept(READ_REFUSED);
@@ -277,6 +284,18 @@ public final class ArchiveGate implements Gate {
     private void answer(Asked asked) {
         Bookmark now = bookmarkNow(asked.bookmark.stint());
         asked.reply.accept(now != null && asked.bookmark.leadsTo(now) ? Answer.ok(asked.bookmark) : READ_REFUSED);
+    }
+
+    /** Payments go on while the store is down, and until the cuts have caught up after that. */
+    @Override
+    public boolean isCutOverdue() {
+        if (stage != Stage.TRAILING || uplink == null) {
+            return false;
+        }
+        long sinceMs = Math.max(cutMs, uplink.cuts.cutMs());
+        return loop.nowMs() - sinceMs > MAX_CUT_AGE_MS
+                && !uplink.hasFailedSince(sinceMs)
+                && reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_6);
     }
 
     @Override

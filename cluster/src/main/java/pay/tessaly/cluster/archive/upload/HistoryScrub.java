@@ -19,6 +19,7 @@ import pay.tessaly.cluster.store.ShardFiles;
 final class HistoryScrub {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryScrub.class);
     private static final long PAUSE_MS = ShardUploader.BASE_EVERY_MS;
+    private static final long REFILL_PAUSE_MS = 5000;
     private static final int READS_PER_ROUND = 8;
 
     private final Uplink uplink;
@@ -32,19 +33,30 @@ final class HistoryScrub {
     private List<Segment.Name> lostInRound = new ArrayList<>();
     private Function<Segment.Name, String> objects;
     private long dueMs;
+    private boolean isFilling;
+    private long unfilledBytes;
 
     /** It starts anywhere, so that leaders which change often don't all read the same few. */
     private long turn;
 
-    /** @param folder of the segments, or of their second copies */
-    HistoryScrub(Uplink uplink, Term term, StoreCalls calls, String folder) {
+    static HistoryScrub ofSegments(Uplink uplink, Term term, StoreCalls calls) {
+        return new HistoryScrub(uplink, term, calls, uplink.names().history(term.shard()), false);
+    }
+
+    /** Their store may be new, so the first round comes at once, and only fills the gaps. */
+    static HistoryScrub ofSecondCopies(Uplink uplink, Term term, StoreCalls calls) {
+        return new HistoryScrub(uplink, term, calls, uplink.names().spares(term.shard()), true);
+    }
+
+    private HistoryScrub(Uplink uplink, Term term, StoreCalls calls, String folder, boolean isFilling) {
+        this.isFilling = isFilling;
         this.folder = folder;
         objects = name -> name.under(folder);
         this.uplink = uplink;
         this.term = term;
         this.calls = calls;
         loop = term.reactor().loop();
-        dueMs = loop.nowMs() + PAUSE_MS;
+        dueMs = loop.nowMs() + (isFilling ? 0 : PAUSE_MS);
         turn = loop.wallMs();
     }
 
@@ -69,7 +81,7 @@ final class HistoryScrub {
         }
         noteGap(reached, storedUpTo);
         lost.stream().filter(segments::contains).forEach(unread::add);
-        for (int left = Math.min(READS_PER_ROUND, segments.size()); left > 0; left--) {
+        for (int left = isFilling ? 0 : Math.min(READS_PER_ROUND, segments.size()); left > 0; left--) {
             unread.add(segments.get(Math.floorMod(turn++, segments.size())));
         }
         lostInRound = new ArrayList<>();
@@ -83,6 +95,9 @@ final class HistoryScrub {
     }
 
     private void goOn() {
+        unfilledBytes = isFilling
+                ? gaps.stream().mapToLong(gap -> gap.to() - gap.from()).sum()
+                : 0;
         if (!gaps.isEmpty()) {
             term.guard().execute(() -> mend(gaps.remove()));
         } else if (!unread.isEmpty()) {
@@ -95,7 +110,8 @@ final class HistoryScrub {
             });
         } else {
             lost = lostInRound;
-            dueMs = loop.nowMs() + PAUSE_MS;
+            isFilling &= !lost.isEmpty();
+            dueMs = loop.nowMs() + (isFilling ? REFILL_PAUSE_MS : PAUSE_MS);
         }
     }
 
@@ -116,8 +132,12 @@ final class HistoryScrub {
                         });
     }
 
-    /** What the last round couldn't mend, or empty. */
+    /** What has yet to be filled in, or what the last round couldn't mend, or empty. */
     String fault() {
+        if (unfilledBytes > 0) {
+            return unfilledBytes + " bytes of the evicted history of shard " + term.shard()
+                    + " have no second copy yet";
+        }
         return lost.isEmpty()
                 ? ""
                 : "the store has lost or damaged " + objects.apply(lost.getFirst())

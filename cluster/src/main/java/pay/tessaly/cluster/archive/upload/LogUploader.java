@@ -65,26 +65,24 @@ final class LogUploader {
     private final long intervalMs;
     private final long maxHeldBytes;
     private final long run;
+    private final Head head;
     private final ArrayDeque<Queued> queue = new ArrayDeque<>();
     private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
     private final Map<Integer, LogPosition> counted = new ConcurrentSkipListMap<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private volatile long nextNumber;
     private volatile long waitingSinceMs = NOT_WAITING;
-    private volatile long probedMs = NOT_WAITING;
     private final List<Runnable> awaitingObject = new ArrayList<>();
     private final AtomicLong placement = new AtomicLong();
     private long lastWriteMs = Long.MIN_VALUE;
     private boolean timerSet;
-    private List<LogObject.Counted> countedInHead = List.of();
-    private long placementInHead;
-    private boolean isWritingHead;
 
     LogUploader(Loop loop, StoreCalls calls, Names.Epoch epoch, ArchiveSetting setting, long run) {
         this.loop = loop;
         this.calls = calls;
         this.epoch = epoch;
         this.run = run;
+        head = new Head(loop, calls, epoch.head(run), () -> objectOf(List.of()));
         maxHeldBytes = MAX_HELD_SEGMENTS * setting.segmentBytes();
         String url = setting.url();
         intervalMs = url.contains("://") && !url.startsWith("file:") ? BUCKET_INTERVAL_MS : FOLDER_INTERVAL_MS;
@@ -104,7 +102,7 @@ final class LogUploader {
     }
 
     long waitedMs(long nowMs) {
-        long sinceMs = Math.min(waitingSinceMs, probedMs);
+        long sinceMs = Math.min(waitingSinceMs, head.writingSinceMs());
         return sinceMs == NOT_WAITING ? 0 : nowMs - sinceMs;
     }
 
@@ -136,36 +134,32 @@ final class LogUploader {
         });
     }
 
+    /** On any reactor. Goes on, on this uploader's loop, once a stored head tells of all that is noted by now. */
+    void renewHead(Runnable then) {
+        loop.execute(() -> head.renew(then));
+    }
+
     private static int bytesOf(LogItem item) {
         return item.batch().length + ENTRY_OVERHEAD_BYTES;
     }
 
     /**
-     * Writes a probe if nothing else has been written lately. So idle nodes find a full store too, and a busy one doesn't take
+     * Renews the head if nothing else has been written lately. So idle nodes find a full store too, and a busy one doesn't take
      * it for a fault of its own.
      */
-    void probeIfIdle(String probe) {
-        if (uploads.isEmpty() && probedMs == NOT_WAITING && loop.nowMs() - IDLE_MS >= lastWriteMs) {
+    void probeIfIdle() {
+        if (uploads.isEmpty() && head.writingSinceMs() == Head.NOT_WRITING && loop.nowMs() - IDLE_MS >= lastWriteMs) {
             lastWriteMs = loop.nowMs();
-            probedMs = lastWriteMs;
-            calls.put(probe, new byte[1], () -> probedMs = NOT_WAITING);
+            head.renew(this::startIfDue);
         }
     }
 
-    /** Notes apart from the log what counts as stored. A restore could otherwise take the loss of the last objects for the log's end. */
-    void renewHead() {
-        var head = new LogObject(loop.wallMs(), firstUnstored().number(), placement.get(), countedSoFar(), List.of());
-        if (!isWritingHead
-                && (head.placement() != placementInHead || !head.counted().equals(countedInHead))) {
-            isWritingHead = true;
-            placementInHead = head.placement();
-            countedInHead = head.counted();
-            calls.put(epoch.head(run), head.toBytes(), () -> isWritingHead = false);
-        }
-    }
-
+    /** No object comes before the first head, so a log without one shows a loss. */
     private void startIfDue() {
-        if (timerSet || (queue.isEmpty() && awaitingObject.isEmpty()) || uploads.size() >= MAX_UPLOADS) {
+        if (timerSet
+                || !head.exists()
+                || (queue.isEmpty() && awaitingObject.isEmpty())
+                || uploads.size() >= MAX_UPLOADS) {
             return;
         }
         long nextStartMs = lastWriteMs + intervalMs;
@@ -195,18 +189,18 @@ final class LogUploader {
         }
         LogObject.Name name = next();
         Encoder content = new Encoder(upload.bytes);
-        new LogObject(loop.wallMs(), name.number() - uploads.size(), placement.get(), countedSoFar(), entries)
-                .write(content);
+        objectOf(entries).write(content);
         nextNumber = name.number() + 1;
         uploads.add(upload);
         waitingSinceMs = uploads.getFirst().startedMs;
         calls.put(name.in(epoch), content.toBytes(), () -> finish(upload));
     }
 
-    private List<LogObject.Counted> countedSoFar() {
-        return counted.entrySet().stream()
+    private LogObject objectOf(List<LogObject.Entry> entries) {
+        List<LogObject.Counted> soFar = counted.entrySet().stream()
                 .map(each -> new LogObject.Counted(each.getKey(), each.getValue()))
                 .toList();
+        return new LogObject(loop.wallMs(), firstUnstored().number(), placement.get(), soFar, entries, true);
     }
 
     private void finish(Upload upload) {

@@ -61,15 +61,19 @@ final class PlacementUploader implements Uploader {
                     uplink.epoch().placement(now.version()),
                     new StoredPlacement(loop.wallMs(), applied, now).toBytes(),
                     () -> {
-                        uploaded = now;
-                        uplink.noteStored(now);
                         uplink.log.notePlacement(now.version());
-                        busy = false;
-                        examined = NOTHING;
-                        count(entry);
-                        term.guard().execute(this::tick);
+                        uplink.onceInHead(loop, () -> onStored(now, entry));
                     });
         }
+    }
+
+    private void onStored(Placement placement, long entry) {
+        uploaded = placement;
+        uplink.noteStored(placement);
+        busy = false;
+        examined = NOTHING;
+        count(entry);
+        term.guard().execute(this::tick);
     }
 
     private boolean hasMembers(Placement now) {

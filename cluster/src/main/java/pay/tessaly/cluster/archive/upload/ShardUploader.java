@@ -52,9 +52,12 @@ public final class ShardUploader implements Uploader {
 
         void count() {
             if (base != null && reaches > archived) {
-                archived = reaches;
-                uplink.log.noteCounted(shard, new LogPosition(raftTerm, archived));
-                term.onStored().run();
+                long stored = reaches;
+                uplink.log.noteCounted(shard, new LogPosition(raftTerm, stored));
+                uplink.onceInHead(loop, () -> {
+                    archived = Math.max(archived, stored);
+                    term.onStored().run();
+                });
             }
         }
     }
@@ -88,7 +91,7 @@ public final class ShardUploader implements Uploader {
         shard = term.shard();
         raftTerm = term.store().log().applied().term();
         calls = uplink.calls(loop, term.isOn());
-        scrub = new HistoryScrub(uplink, term, calls, uplink.names().history(shard));
+        scrub = HistoryScrub.ofSegments(uplink, term, calls);
         segments = new SegmentUploads(
                 uplink,
                 calls,
@@ -141,7 +144,7 @@ public final class ShardUploader implements Uploader {
             spares = store;
             StoreCalls there =
                     uplink.callsTo(store.url(), loop, () -> term.isOn().getAsBoolean() && store.equals(spares));
-            spareScrub = new HistoryScrub(uplink, term, there, uplink.names().spares(shard));
+            spareScrub = HistoryScrub.ofSecondCopies(uplink, term, there);
         }
         if (spareScrub != null) {
             spareScrub.tick(evictedUpTo);
@@ -256,7 +259,10 @@ public final class ShardUploader implements Uploader {
 
     @Override
     public String fault() {
-        return unreadable.isEmpty() ? scrub.fault() : "evicted history can't be copied: " + unreadable;
+        if (!unreadable.isEmpty()) {
+            return "evicted history can't be copied: " + unreadable;
+        }
+        return scrub.fault().isEmpty() && spareScrub != null ? spareScrub.fault() : scrub.fault();
     }
 
     @Override

@@ -42,6 +42,7 @@ public final class Uplink {
     final Lease lease;
     final LogUploader log;
     final PlacementWatch placements;
+    final CutWatch cuts;
     final Map<Integer, Progress> progress = new ConcurrentHashMap<>();
     /** By shard: see {@link Uploader#fault}. */
     final Map<Integer, String> faults = new ConcurrentHashMap<>();
@@ -50,7 +51,6 @@ public final class Uplink {
     private final Function<String, ObjectStore> stores;
     private final Names names;
     private final Names.Epoch epoch;
-    private final String probe;
     private final CallFailures failures;
     private final LogWatch watch;
     private final AtomicInteger losses = new AtomicInteger();
@@ -59,6 +59,7 @@ public final class Uplink {
     private volatile @Nullable ArchiveSetting recorded;
 
     private volatile boolean closed;
+    private volatile long failedMs = Long.MIN_VALUE;
 
     Uplink(Host host, Reactor first, ArchiveSetting setting, long run) {
         this.first = first;
@@ -68,10 +69,10 @@ public final class Uplink {
         worker = host.workers().get();
         names = new Names(setting.clusterId());
         epoch = names.epoch(setting.epoch());
-        probe = names.probe(run);
         lease = new Lease(first.loop(), stores.apply(setting.url()), names, setting.url(), failures::note);
         log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting, run);
         placements = new PlacementWatch(calls(first.loop(), () -> true), epoch);
+        cuts = new CutWatch(first.loop(), calls(first.loop(), () -> true), epoch);
         watch = new LogWatch(first.loop(), calls(first.loop(), () -> true), epoch, this::noteLoss);
     }
 
@@ -85,10 +86,10 @@ public final class Uplink {
             return;
         }
         lease.tick();
-        log.probeIfIdle(probe);
+        log.probeIfIdle();
         watch.tick(log.firstUnstored());
-        if (setting.stage().waits()) {
-            log.renewHead();
+        if (setting.stage().takesCuts()) {
+            cuts.tick();
         }
         placements.tick(first.view().newest());
         first.view().archivedSettings().learn(placements.newest(), lease.validUntilMs());
@@ -97,6 +98,9 @@ public final class Uplink {
             first.view().health().pass(HEALTH_CHECK);
         } else {
             first.view().health().fail(HEALTH_CHECK, problem);
+        }
+        if (!problem.isEmpty() || !failures.lasting().isEmpty()) {
+            failedMs = first.loop().nowMs();
         }
         first.loop().schedule(TICK_MS, this::tick);
     }
@@ -126,6 +130,15 @@ public final class Uplink {
         }
     }
 
+    /** Goes on, on the caller's loop, once a restore would miss what the log has noted as stored. A trailing archive doesn't wait for that. */
+    void onceInHead(Loop caller, Runnable then) {
+        if (setting.stage().waits()) {
+            log.renewHead(() -> caller.execute(then));
+        } else {
+            then.run();
+        }
+    }
+
     void noteStored(Placement placement) {
         recorded = ArchiveSetting.of(placement);
     }
@@ -146,6 +159,10 @@ public final class Uplink {
 
     StoreCalls callsTo(String url, Loop loop, BooleanSupplier wanted) {
         return new StoreCalls(loop, stores.apply(url), () -> !closed && wanted.getAsBoolean(), lease, spare, failures);
+    }
+
+    boolean hasFailedSince(long sinceMs) {
+        return failedMs >= sinceMs;
     }
 
     boolean isStuck(long nowMs) {

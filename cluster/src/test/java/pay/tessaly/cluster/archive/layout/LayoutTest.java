@@ -53,7 +53,8 @@ class LayoutTest {
                 9,
                 9,
                 List.of(new LogObject.Counted(5, new LogPosition(3, 39))),
-                List.of(new LogObject.Entry(5, new LogItem(position, new byte[] {4}))));
+                List.of(new LogObject.Entry(5, new LogItem(position, new byte[] {4}))),
+                true);
 
         assertThat(Base.read(new Decoder(base.toBytes())))
                 .usingRecursiveComparison()

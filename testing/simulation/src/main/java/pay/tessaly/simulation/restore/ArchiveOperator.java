@@ -69,7 +69,8 @@ public final class ArchiveOperator implements Foreground {
 
     private ArchiveRestore open() {
         startedMs = time.nowMs();
-        var restore = new ArchiveRestore(world.store().open(NAME, Runnable::run), MemoryStore.URL, null, this);
+        var restore =
+                new ArchiveRestore(url -> world.storeAt(url).open(NAME, Runnable::run), MemoryStore.URL, null, this);
         if (acceptsLoss) {
             restore.acceptLoss();
         }

@@ -9,27 +9,18 @@ import pay.tessaly.simulation.world.Shape;
 
 /** Old history leaves the disks: in stories of its own, and under other suites' work, in which it leaves after a few seconds. */
 final class TierSuites {
-    private static final Map<String, Integer> SEEDS = Map.of(
-            "faults",
-            4,
-            "reconcile",
-            2,
-            "support",
-            2,
-            "legs",
-            2,
-            "challenges",
-            1,
-            "moves",
-            2,
-            "split-books",
-            1,
-            "take-over",
-            2,
-            "restore",
-            1,
-            "pending",
-            1);
+    private static final Map<String, Integer> SEEDS = Map.ofEntries(
+            Map.entry("faults", 4),
+            Map.entry("reconcile", 2),
+            Map.entry("support", 2),
+            Map.entry("legs", 2),
+            Map.entry("challenges", 1),
+            Map.entry("moves", 2),
+            Map.entry("split-books", 1),
+            Map.entry("take-over", 2),
+            Map.entry("restore", 1),
+            Map.entry("pending", 1),
+            Map.entry("colliding-ids", 6));
 
     private TierSuites() {}
 

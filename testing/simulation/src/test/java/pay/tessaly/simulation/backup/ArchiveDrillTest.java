@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -122,6 +124,8 @@ class ArchiveDrillTest {
 
     @Test
     void aLedgerThatLacksItsLastObjectsIsFoundOutByTheOutboxes() {
+        Map<String, byte[]> oldHeads = new HashMap<>(objects);
+        oldHeads.keySet().retainAll(namesWith("/head/"));
         IntStream.range(0, 40).forEach(number -> shop.sell("e" + number, "s" + number));
         int ledger = IntStream.of(2, 3, 4)
                 .filter(shard -> world.machines().stream().noneMatch(each -> each.leads(shard) && each.leads(1)))
@@ -131,7 +135,7 @@ class ArchiveDrillTest {
         world.time().passMs(1000);
         List<String> log = namesWith(logOf(ledger));
         log.subList(log.size() - 5, log.size()).forEach(objects::remove);
-        namesWith("/head/").forEach(objects::remove);
+        objects.putAll(oldHeads);
 
         assertThatThrownBy(operator::drill).hasMessageContaining("the archive lacks its last objects");
     }

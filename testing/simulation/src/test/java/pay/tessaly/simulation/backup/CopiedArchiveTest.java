@@ -50,6 +50,26 @@ class CopiedArchiveTest {
     }
 
     @Test
+    void norIsASnapshotThatIsOverTenMinutesOld() {
+        Shop shop = new Shop();
+        World world = shop.world;
+        Enabling.atOnce(world);
+        world.time().passMs(5000);
+        var snapshot = new TreeMap<>(world.store().objects());
+        shop.order("held", Shop.MANUAL, "a");
+        world.machines().forEach(Machine::destroy);
+        world.time().passMs(601_000);
+        world.store().objects().clear();
+        world.store().objects().putAll(snapshot);
+        var operator = new ArchiveOperator(world);
+        operator.start(operator.takeOver(() -> {}), 3);
+
+        assertThat(operator.tryToPromote().text("detail")).contains("may be a snapshot");
+        assertThat(shop.steps.require("promote", "{\"recover\": true}").text("stage"))
+                .isEqualTo("replaying");
+    }
+
+    @Test
     @ExpectedToFail(value = "take-over-from-copy-leaves-old-nodes-paying", withExceptions = AssertionError.class)
     void norIsASnapshotOfItsVolume() {
         Shop shop = new Shop();

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
@@ -16,6 +17,7 @@ import pay.tessaly.simulation.world.MemoryStore;
 /** Evicted history is stored twice. */
 class EvictedCopiesTest extends ArchivedShop {
     private static final long SCRUBBED_MS = 6 * 60_000;
+    private static final String SECOND_STORE = ", \"spare_url\": \"" + MemoryStore.OTHER_URL + '"';
 
     @BeforeEach
     void archiveSales() {
@@ -64,12 +66,64 @@ class EvictedCopiesTest extends ArchivedShop {
 
     @Test
     void withASecondStoreItOutlivesTheFirst() {
-        evict(", \"spare_url\": \"" + MemoryStore.OTHER_URL + '"');
+        evict(SECOND_STORE);
         store.objects().clear();
         replaceBy(MemoryStore.URL, true);
         awaitState("on");
         assertRestoresAll();
         assertReadsTheOldest();
+    }
+
+    @Test
+    @ExpectedToFail(value = "evicted-history-has-one-copy", withExceptions = AssertionError.class)
+    void andWithoutOne() {
+        evict("");
+
+        store.objects().clear();
+        replaceBy(MemoryStore.URL, true);
+        time.passMs(60_000);
+
+        assertThat(once("GET", "/v1/checkouts/c0").status()).isEqualTo(200);
+    }
+
+    @Test
+    void aSecondStoreThatIsNamedLaterIsFilledAtOnceAndReportedUntilThen() {
+        evict("");
+        Runnable mend = world.storeAt(MemoryStore.OTHER_URL).refuseWrites(name -> name.contains("/spare/"));
+        shop.call("PUT", Enabling.PATH + "/keep-local", "{\"bytes\": 0" + SECOND_STORE + '}');
+        time.passMs(1000);
+        assertThat(status().path("problems").toString()).contains("no second copy yet");
+        mend.run();
+        time.passMs(10_000);
+        assertThat(status().path("problems")).isEmpty();
+
+        store.objects().clear();
+        replaceBy(MemoryStore.URL, true);
+        awaitState("on");
+
+        assertReadsTheOldest();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRestoreReadsTheSecondStore(boolean isLost) {
+        evict(SECOND_STORE);
+        restartAll();
+        sell(1);
+
+        spoilOldHistory(isLost);
+
+        assertRestoresAll();
+        assertReadsTheOldest();
+    }
+
+    @Test
+    void butNeedsItOnlyThen() {
+        evict(SECOND_STORE);
+
+        world.storeAt(MemoryStore.OTHER_URL).cutOff(_ -> true);
+
+        assertRestoresAll();
     }
 
     @Test

@@ -2,6 +2,8 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -17,11 +19,24 @@ class TakeOverBacklogTest extends ArchivedShop {
     {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "%s", "legs": [{"seller": "a", "amount": 1}]}""";
 
     private int captured;
-    private int refusedSales;
+    private final List<Integer> refusedSales = new ArrayList<>();
+
+    @Test
+    void newSalesAreTakenBesideItsRepeats() {
+        sellBesideIt();
+
+        assertThat(refusedSales).allMatch(sale -> sale < 400, "sent in the first two seconds");
+    }
 
     @Test
     @ExpectedToFail(value = "take-over-backlog-refuses-sales", withExceptions = AssertionError.class)
-    void newSalesAreTakenBesideIt() {
+    void andBesideItsFirstBurst() {
+        sellBesideIt();
+
+        assertThat(refusedSales).isEmpty();
+    }
+
+    private void sellBesideIt() {
         IntStream.range(0, HOLDS)
                 .forEach(each -> time.afterMs(
                         each,
@@ -39,15 +54,13 @@ class TakeOverBacklogTest extends ArchivedShop {
                 .forEach(each -> time.afterMs(
                         5L * each,
                         () -> world.client()
-                                .call(
-                                        "PUT",
-                                        "/v1/checkouts/s" + each,
-                                        ORDER.formatted("automatic"),
-                                        reply -> refusedSales += reply.isSuccess() ? 0 : 1)));
+                                .call("PUT", "/v1/checkouts/s" + each, ORDER.formatted("automatic"), reply -> {
+                                    if (!reply.isSuccess()) {
+                                        refusedSales.add(each);
+                                    }
+                                })));
         time.passMs(30_000);
         Violation.unless(captured == HOLDS, "only %d holds were captured", captured);
-
-        assertThat(refusedSales).isZero();
     }
 
     private void capture(int hold) {

@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.Node;
@@ -40,6 +43,8 @@ import pay.tessaly.simulation.world.Timeline;
 /** A store that is down, slow, shared or wrong costs time, and never an answer or the cluster. */
 class TroubledStoreTest extends ArchivedShop {
     private static final long MINUTE_MS = 60_000;
+    private static final String ORDER = """
+    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""";
 
     @BeforeEach
     void archiveASale() {
@@ -115,6 +120,28 @@ class TroubledStoreTest extends ArchivedShop {
         assertThat(objectsIn("/sealed")).isEmpty();
         operator.acceptLoss();
         assertThat(operator.takeOver(() -> {}).copy().source().isComplete()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void soIsThatOfTheVeryLastThatWasConfirmed(boolean isSetting, boolean losesHeads) {
+        time.passMs(10_000);
+        List<String> before = objectsIn("/");
+        List<Reply> replies = new ArrayList<>();
+        Consumer<Reply> loseAll = reply -> {
+            replies.add(reply);
+            world.machines().forEach(Machine::destroy);
+        };
+        if (isSetting) {
+            world.client().call("POST", "/v1/intake/payouts/pause", "", loseAll);
+        } else {
+            world.client().call("PUT", "/v1/sellers/a/payout-holds/h", "{\"reason\": \"a check\"}", loseAll);
+        }
+        time.passMs(15_000);
+        assertThat(replies).singleElement().matches(Reply::isSuccess);
+        store.objects().keySet().removeIf(name -> !before.contains(name) || (losesHeads && name.contains("/head/")));
+
+        assertThatThrownBy(() -> operator.takeOver(() -> {})).hasMessageContaining("is missing from the archive");
     }
 
     /** The store takes the objects after a hole, but no later one that would say that the hole was ever filled. */
@@ -331,20 +358,69 @@ class TroubledStoreTest extends ArchivedShop {
     }
 
     @Test
-    @ExpectedToFail(value = "trailing-archive-loses-more", withExceptions = AssertionError.class)
-    void soDoesACheckoutShard() {
+    void aShardThatAnotherHoldsBackTakesNoPayment() {
         trail("trailing");
-        loseAllWhileLeaderless(1, () -> shop.payOut("a", "p", 5));
-        assertThat(shop.payable("a")).isLessThan(1000);
+
+        loseAllWhileLeaderless(
+                1,
+                () -> assertThat(once("PUT", "/v1/sellers/a/payouts/p", "{\"currency\": \"USD\", \"amount\": 5}")
+                                .text("detail"))
+                        .contains("trailing archive"));
+
+        assertThat(shop.made(OperationType.PAYOUT)).isEmpty();
+        assertThat(shop.payable("a")).isEqualTo(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aTrailingArchiveLosesAtMostFiveSecondsOfSales(int leaderless) {
+        trail("trailing");
+        leaveLeaderless(leaderless);
+        time.passMs(2000);
+        Machine leader = leaderOfCheckouts();
+        leader.kill();
+        leader.start();
+        Map<String, Reply> replies = new TreeMap<>();
+        for (int each = 0; each < 100; each++) {
+            String path = "/v1/checkouts/s" + each;
+            world.client().call("PUT", path, ORDER, reply -> replies.put(path, reply));
+            time.passMs(200);
+        }
+
+        loseAllAndStandBy();
+
+        replies.values().removeIf(reply -> !reply.isSuccess());
+        assertThat(List.copyOf(replies.keySet()))
+                .filteredOn(path -> shop.call("GET", path, "").status() == 404)
+                .hasSizeLessThanOrEqualTo(25);
+    }
+
+    @Test
+    void butItsSalesGoOnWhileTheStoreIsDownAndAfterwards() {
+        trail("trailing");
+        time.afterMs(20_000, store.cutOff(_ -> true));
+
+        for (int each = 0; each < 150; each++) {
+            assertThat(once("PUT", "/v1/checkouts/s" + each, ORDER)).matches(Reply::isSuccess);
+            time.passMs(200);
+        }
     }
 
     private void loseAllWhileLeaderless(int shard, Runnable work) {
-        world.wires()
-                .censorWith((_, _, packet) -> Censor.without(
-                        packet, message -> message.type() == Message.Type.PEER && message.target() == shard));
+        leaveLeaderless(shard);
         time.passMs(5000);
         work.run();
         time.passMs(10_000);
+        loseAllAndStandBy();
+    }
+
+    private void leaveLeaderless(int shard) {
+        world.wires()
+                .censorWith((_, _, packet) -> Censor.without(
+                        packet, message -> message.type() == Message.Type.PEER && message.target() == shard));
+    }
+
+    private void loseAllAndStandBy() {
         world.machines().forEach(Machine::destroy);
         world.wires().censorWith((_, _, packet) -> packet);
         operator.start(operator.takeOver(() -> {}), 3);
