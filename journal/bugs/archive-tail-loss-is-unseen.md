@@ -1,6 +1,6 @@
 # archive-tail-loss-is-unseen
 
-**Found by** reading the code. **Three forms are fixed. One is open, and has no fix.**
+**Found by** reading the code. **Fixed, but for a store that is put back to a moment under ten minutes before the take-over.**
 
 **How it showed.** With the newest log objects gone, a restore reported success without those confirmed writes.
 
@@ -8,14 +8,21 @@
 
 | Form | Fix | Cost |
 | --- | --- | --- |
-| The log's last objects are lost | Each node writes a head under another prefix, and a restore that falls short of one is refused | Up to four writes a second |
+| The newest objects are lost | Each node overwrites a head under another prefix, and confirms nothing until a stored head tells of it (`Head`). A restore that falls short of one is refused | Each wait for the store is two writes in a row, and there are up to twice as many writes |
+| The head is lost with them | A node stores a head before its first log object, and each object says so. A restore refuses a log without its head | Each start of a node leaves a small object, until the epoch ends |
 | The store goes back while the cluster runs | Each node lists its newest log objects, and its leaders store their shards anew if one is gone (`LogWatch`) | A listing every 2 s |
 | The store is put back from a copy of its files or objects | The cluster notes how the store dates its first object. A copy dates it anew, so `promote` refuses to guess (`StampKeeper`) | A call every 5 s. A `chown` of the folder looks like a copy too |
+| The store is put back from an older snapshot | An idle node renews its head every second. If the newest is over ten minutes old, `promote` names its time and refuses to guess | A late take-over needs `--no-recover` |
 
-**What is left.** All nodes are lost, and the store goes back by a snapshot, or loses only the objects of the last 250 ms, which no head names yet. `promote` still finds the loss if the feeds show a payment from that time.
+**Wrong guesses.** The head was first written four times a second, beside the log, and waiting for it was rejected for its latency. That left the last 250 ms unguarded.
+It also overlooked that a head is itself among the newest objects: with the heads gone too, any loss passed.
+And we held that an operator knows nothing that would help. They usually know when the cluster was lost.
 
-**Why nothing can end that.** Take two runs. In one, the nodes are lost at time T. In the other they confirm a payout hold after T, are then lost, and the store goes back to T. The store, the gateway and the operator's knowledge are the same in both,
-so a take-over acts alike in both. Waiting brings no new fact. Refusing in both means that no synchronous archive is ever restored as complete, which is the one thing that it is for. A question to the operator gets the same answer in both.
-Confirming only after the head is stored would double the latency, and end only the 250 ms.
+**What is left.** All nodes are lost, and the store is put back exactly as it was at a recent moment, heads and dates included. `promote` still finds the loss if the feeds show a payment from the missing time.
+A head's write that the store carries out after a later one puts that head back too, until the next, which is about a second later at most.
 
-**Test.** `TroubledStoreTest.theLossOfTheNewestObjectsIsNoticed` and `aStoreThatGoesBackUnderAnIdleClusterIsMadeWholeAgain`, and `CopiedArchiveTest.norIsOneAtTheSameAddress`. `TroubledStoreTest.aStoreThatWentBackDoesNotPassForComplete` is expected to fail.
+Take two runs. In one, the nodes are lost at time T. In the other they confirm a payout hold after T, are then lost, and the store goes back to T. The store and the gateway are the same in both, and the hold is gone from everywhere.
+Waiting brings no new fact. What remains is to refuse every plain `promote`, which is a limit of zero in place of ten minutes. [That was tried](take-over-from-copy-leaves-old-nodes-paying.md).
+
+**Test.** In `TroubledStoreTest`, `theLossOfTheNewestObjectsIsNoticed`, `soIsThatOfTheVeryLastThatWasConfirmed` and `aStoreThatGoesBackUnderAnIdleClusterIsMadeWholeAgain`. `CopiedArchiveTest` has the copies and the old snapshot.
+`TroubledStoreTest.aStoreThatWentBackDoesNotPassForComplete` is expected to fail.

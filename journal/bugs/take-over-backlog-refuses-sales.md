@@ -1,6 +1,6 @@
 # take-over-backlog-refuses-sales
 
-**Found by** the take-over drill. **Partly fixed, and open.**
+**Found by** the take-over drill. **Fixed, but for the backlog's first seconds.**
 
 **How it showed.** Refusals lasted 85 s past the promotion, and `promote` gave up after 20 s on a slow feed.
 
@@ -8,14 +8,19 @@
 
 **Fix.** `promote` now asks again for as long as the feeds make progress, and the drill runs it once.
 
-**What is left.** The refusals. Two orders of admission were built, and tried once in the simulation, on 3,000 captures beside 2,000 sales. The kind that yields was refused while the queue was over half full, and for a second after a refusal of the other.
+New payments and captures now share a full queue: neither kind is refused while it has fewer writes waiting than the other (`QueueShare`). So a queue can be up to twice as long in such an overload.
+Each row is one run of the simulation, on 3,000 captures beside 2,000 sales. In the middle two, the kind that yields was refused while the queue was over half full, and for a second after a refusal of the other.
 
-| Admission | Sales refused | Last capture, s |
-| --- | --- | --- |
-| Alike, as today | 237 | 4.3 |
-| Captures first | 502 | 4.2 |
-| Sales first | 0 | 4.1 |
+| Admission | Sales refused |
+| --- | --- |
+| Alike | 237 |
+| Captures first | 502 |
+| Sales first | 0 |
+| **Half for each** | 19 |
 
-The last wasn't kept, since a lasting overload of sales would then refuse every capture of goods that have shipped. Left to try is half of the queue for each.
+"Sales first" wasn't kept, since a lasting overload of sales would then refuse every capture of goods that have shipped.
 
-**Test.** `RecoverCommandTest.aPromotionWaitsForFeedsThatMakeProgress`. `TakeOverBacklogTest` is expected to fail.
+**What is left.** Those 19 were all sent within about a second of the backlog's start. A new node assumes a pace until it has measured one, and let in two seconds' worth of captures. The shard's leader then refused whatever came behind them.
+The drill with two million checkouts wasn't repeated.
+
+**Test.** `RecoverCommandTest.aPromotionWaitsForFeedsThatMakeProgress` and `TakeOverBacklogTest`, whose `andBesideItsFirstBurst` is expected to fail.

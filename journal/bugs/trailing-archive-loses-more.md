@@ -1,6 +1,6 @@
 # trailing-archive-loses-more
 
-**Found by** a drill on overloaded CPUs. **Partly fixed, and open.**
+**Found by** a drill on overloaded CPUs. **Fixed.**
 
 **How it showed.** A trailing archive lost 11 s, where the aim is 5. One shard without a leader stopped the protection of all.
 
@@ -8,7 +8,14 @@
 
 **Fix.** While a shard is silent, the last cut is extended for the others (`Cutting`). A restore posts what a silent ledger shard lacks from the outboxes, dated at the last whole cut. The lag that is reported stays the age of that cut.
 
-**What is left.** No ledger shard may be newer than a checkout shard, so a silent checkout shard still holds all ledger shards back. A shard whose leader has changed stays back too, and a new leader of the directory has no cut to extend.
-Overload still lengthens the loss. Refusing new work while the last cut is old would end all three, but this kind of archive promises that nothing waits for it, and the other kind is that refusal.
+No ledger shard may be newer than a checkout shard, so a silent checkout shard still holds all ledger shards back. So does a change of leader meanwhile, a directory without a leader, or overload.
+A leader therefore refuses new payments with 429 once its shard's last cut is 5 s old. It hears that age with each question for a cut, and its node also looks in the store twice a second.
+It doesn't refuse if its node has seen the store fail since that cut, since going on without the store is what this kind of archive is for.
 
-**Test.** `TroubledStoreTest.oneShardWithoutALeaderLeavesTheOthersProtected`. `soDoesACheckoutShard` is expected to fail.
+**Wrong guesses.** That refusing would make it a synchronous archive: no payment waits, and an outage of the store stops nothing. And that a new leader could count from its own start: two changes of leader then let 10 s of sales through.
+
+**Cost.** With a trailing archive, a checkout shard without a leader stops payouts after 5 s, and a directory without one stops all new payments.
+
+Open payments still end meanwhile, and holds, adjustments and settings are still taken. As the manual says, those are unprotected until the shard is back. The drill at 25,000 a second wasn't repeated.
+
+**Test.** In `TroubledStoreTest`, `oneShardWithoutALeaderLeavesTheOthersProtected` and the three after it.

@@ -180,7 +180,7 @@ calls:
     summary: Declare that a restored cluster is the live one
     description: >-
       After a take-over it gets 503 until the gateways' feeds are read. It is then `live`, or `replaying` if the archive may lack payments.
-      A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted. A copy of the store gets 409 `may_be_copy` without `recover`.
+      A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted. A copy of the store, or one last written over ten minutes before the take-over, gets 409 `may_be_copy` without `recover`.
     body: Promotion
     bodiless: true
     answers: {200: Promoted}

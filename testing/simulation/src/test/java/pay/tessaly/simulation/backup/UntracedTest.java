@@ -264,6 +264,18 @@ class UntracedTest {
         assertThat(old.call("PUT", "/v1/checkouts/c", OTHER_CARD).text("code")).isEqualTo("id_reused");
     }
 
+    @Test
+    @ExpectedToFail(value = "lost-order-lends-its-hold", withExceptions = AssertionError.class)
+    void norByOneThatIsSentAgainWithAnotherCard() {
+        Shop old = new Shop(FeatureLevel.V0_4);
+        old.backUp();
+        old.order("c", Shop.MANUAL, "a");
+        old.world.machines().forEach(Machine::upgrade);
+        old.restoreAndPromote();
+
+        assertThat(old.call("PUT", "/v1/checkouts/c", OTHER_CARD).text("code")).isEqualTo("id_reused");
+    }
+
     /** The gateway has the same record as if the cancel had come too late, so a restore completes the order. */
     @Test
     void aCancelWhoseVoidNeverLeftIsNotConfirmed() {
