@@ -13,7 +13,8 @@ For callers that send none, [a node that has just woken refuses writes](refused-
 the version of the settings at which it began, which it gets from a first answer of 412. The directory keeps the version of
 the last order on each subject (`Fences`), also of one that changed nothing, and turns an older one down. A caller that still
 waits sends it again with the newer version, and one that gave up doesn't. For a call without that header, the node dates
-the order itself, which covers the way from the node to the directory.
+the order itself, which covers the way from the node to the directory. We overlooked that the directory's leader refuses some
+drains by itself, and that answer was then unreadable. `UnfitHostTest` showed it.
 
 | Option | Why not |
 | --- | --- |

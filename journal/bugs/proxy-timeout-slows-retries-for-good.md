@@ -16,9 +16,10 @@ slowly after a run of 504s, so the window grew again: behind a proxy of 5 s it t
 A third attempt raised that threshold only after eight slow answers in a row to retries that went one at a time, since those can't be slow from the shard's own queue. In three simulated seeds the flat receiver caught up in 35 to 41 s, where it needed 92 to 98.
 But the other shards' retries keep a queue too. Behind a proxy of 3 s, a receiver with a queue handled about 2,440 requests in vain, where it handled 2,100, and 2,120 against 2,010 behind one of 5 s. That harms a receiver which is already overloaded, so it was undone too.
 
-**Fix.** What tells the two apart is how the timeouts began. A queue's answers grow slow first, and an outage begins at once. After an outage and eight answers, one counts as slow only if it also takes five quarters of the quickest since.
-Without that look at the beginning, a receiver with a queue behind a proxy of 5 s took 3,681 of 4,600 events in time. With it, it takes all, and handles 2,008 requests in vain, as before.
+**Fix.** What tells the two apart is how the timeouts began. A queue's answers grow slow first, and an outage begins at once. After an outage and eight slow answers, one counts as slow only if it also takes five quarters of the quickest slow one since.
+We first went by the quickest of all, and a model-run test showed that one prompt answer in ten turned the fix off.
+Without that look at the beginning, a receiver with a queue behind a proxy of 5 s took 3,681 of 4,600 events in time. With it, it takes all.
 
 **Cost.** None that we measured.
 
-**Tests.** `SlowReceiverTest.oneThatTakesLongerThanItsProxyWaitedInAnOutageCatchesUp` and `soDoesOneThatTakesNearlyAsLong`.
+**Tests.** `SlowReceiverTest.oneThatTakesLongerThanItsProxyWaitedInAnOutageCatchesUp`, `soDoesOneThatTakesNearlyAsLong` and `evenIfItAnswersSomeAtOnce`.

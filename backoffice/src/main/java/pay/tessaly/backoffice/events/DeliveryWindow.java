@@ -49,8 +49,8 @@ final class DeliveryWindow {
     /** The node's own, or a proxy's. An answer that takes half of it shows a queue that will soon outlast it. */
     private long timeoutMs = Delivery.TIMEOUT_MS;
 
-    private LongSummaryStatistics answersSinceTimeout = new LongSummaryStatistics();
-    private long quickestMs = Delivery.TIMEOUT_MS;
+    private LongSummaryStatistics slowSinceTimeout = new LongSummaryStatistics();
+    private final LongSummaryStatistics answers = new LongSummaryStatistics();
     private long lastAnswerMs;
 
     /** The answers grew slow before the last timeout. An outage begins at once. */
@@ -125,8 +125,8 @@ final class DeliveryWindow {
         boolean overtaken = status == 0 && newestAnswered > number;
         lastHung = status == 0 && (lastHung || !overtaken);
         if (status == 0) {
-            hasQueue = lastAnswerMs >= tookMs / 2 && lastAnswerMs > quickestMs * 2;
-            answersSinceTimeout = new LongSummaryStatistics();
+            hasQueue = lastAnswerMs >= tookMs / 2 && lastAnswerMs > answers.getAverage() * 1.5;
+            slowSinceTimeout = new LongSummaryStatistics();
         }
         newestAnswered = Math.max(newestAnswered, number);
         if (status / 100 == 2 || isAboutTheEvent(status)) {
@@ -134,9 +134,11 @@ final class DeliveryWindow {
             timeoutMs = tookMs > timeoutMs * 5 / 4 ? Delivery.TIMEOUT_MS : timeoutMs;
             failuresInARow = 0;
             pauses = 0;
-            answersSinceTimeout.accept(tookMs);
+            if (tookMs >= timeoutMs / 2) {
+                slowSinceTimeout.accept(tookMs);
+            }
             lastAnswerMs = tookMs;
-            quickestMs = Math.min(quickestMs, tookMs);
+            answers.accept(tookMs);
             retriesAhead = Math.clamp(retriesAhead + (tookMs < slowFromMs() ? 1 / retriesAhead : -0.5), 1, MAX_AHEAD);
             retriesPausedUntilMs = Long.MIN_VALUE;
         } else if (!overtaken && ++failuresInARow >= FAILURES_WHEN_DOWN) {
@@ -149,11 +151,11 @@ final class DeliveryWindow {
         }
     }
 
-    /** A receiver that is never quick may just take that long. Then only an answer that takes clearly longer shows a queue. */
+    /** A receiver that is often slow may just take that long. Then only an answer that takes clearly longer shows a queue. */
     private long slowFromMs() {
-        return hasQueue || answersSinceTimeout.getCount() < ANSWERS_TO_KNOW_PACE
+        return hasQueue || slowSinceTimeout.getCount() < ANSWERS_TO_KNOW_PACE
                 ? timeoutMs / 2
-                : Math.max(timeoutMs / 2, answersSinceTimeout.getMin() * 5 / 4);
+                : Math.max(timeoutMs / 2, slowSinceTimeout.getMin() * 5 / 4);
     }
 
     private void slowDown(int status, boolean wasNotSent, boolean wasRetry) {

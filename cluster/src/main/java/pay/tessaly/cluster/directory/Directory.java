@@ -100,7 +100,7 @@ public final class Directory implements StateMachine {
             }
             return;
         }
-        apply(fenced.order(), result == null ? null : result.flag(false));
+        apply(fenced.order(), result == null ? null : fenced.beginAnswer(result));
         if (isNew && recentChanges.contains(fenced.order().id())) {
             Placement now = requireNonNull(committed);
             // An order that changed nothing must stop older ones too, so it needs a version of its own.

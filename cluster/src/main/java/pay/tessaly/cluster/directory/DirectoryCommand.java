@@ -48,6 +48,11 @@ public sealed interface DirectoryCommand extends Encodable {
      */
     record Fenced(long seenVersion, List<String> subjects, Order order) implements DirectoryCommand {}
 
+    /** Writes what comes before an order's own answer. */
+    default Encoder beginAnswer(Encoder out) {
+        return this instanceof Fenced ? out.flag(false) : out;
+    }
+
     @Override
     default void write(Encoder out) {
         switch (this) {

@@ -69,12 +69,12 @@ final class Supervisor implements LeaderRole {
         }
         DirectoryCommand order = asked instanceof DirectoryCommand.Fenced fenced ? fenced.order() : asked;
         return order instanceof DirectoryCommand.SetState change && change.state() != Member.State.ACTIVE
-                ? refusalToEmpty(change.node())
+                ? refusalToEmpty(change.node(), asked)
                 : null;
     }
 
     /** The directory counts the members when it applies the command, but only its leader knows which are dead. One that is only silent may be restarting. */
-    private @Nullable Answer refusalToEmpty(String name) {
+    private @Nullable Answer refusalToEmpty(String name, DirectoryCommand asked) {
         Placement now = directory.placement();
         Member node = now.member(name);
         if (node == null || (roster.isComplete() && !roster.of(name).isAlive())) {
@@ -91,9 +91,11 @@ final class Supervisor implements LeaderRole {
                 if (!roster.isComplete()) {
                     return Answer.unavailable(YET_TO_HEAR);
                 }
-                return Answer.ok(out -> out.text("fewer than " + Shard.inWords(replicas)
-                        + " running nodes would be left for the " + kind + " shards; start " + String.join(", ", down)
-                        + " again, or add a node first"));
+                return Answer.ok(out -> asked.beginAnswer(out)
+                        .text("fewer than " + Shard.inWords(replicas)
+                                + " running nodes would be left for the " + kind + " shards; start "
+                                + String.join(", ", down)
+                                + " again, or add a node first"));
             }
         }
         return null;

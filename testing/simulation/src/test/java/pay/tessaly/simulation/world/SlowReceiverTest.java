@@ -25,6 +25,7 @@ class SlowReceiverTest {
     private long freeAtMs;
     private int requests;
     private int sales;
+    private int quickOneIn = Integer.MAX_VALUE;
 
     @Test
     void oneThatTakesLongerThanItsProxyWaitedInAnOutageCatchesUp() {
@@ -35,6 +36,12 @@ class SlowReceiverTest {
     @ValueSource(longs = {1000, 1400, 1900, 2300})
     void soDoesOneThatTakesNearlyAsLong(long takesMs) {
         expectToCatchUpAfterAnOutage(takesMs);
+    }
+
+    @Test
+    void evenIfItAnswersSomeAtOnce() {
+        quickOneIn = 10;
+        expectToCatchUpAfterAnOutage(1400);
     }
 
     /** Afterwards it takes any number of events at once. */
@@ -57,7 +64,9 @@ class SlowReceiverTest {
             if (status == 204) {
                 takenInTime.add(request.headers().get("webhook-id"));
             }
-            time.afterMs(afterMs, () -> respond.accept(new Response(status, Headers.NONE, new byte[0])));
+            time.afterMs(
+                    status == 204 && ++requests % quickOneIn == 0 ? 1 : afterMs,
+                    () -> respond.accept(new Response(status, Headers.NONE, new byte[0])));
         });
     }
 
