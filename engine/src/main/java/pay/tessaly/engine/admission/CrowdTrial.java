@@ -31,6 +31,7 @@ final class CrowdTrial {
     private int open;
     private int answers;
     private double unqueuedMs;
+    private long lateSinceMs = Long.MAX_VALUE;
     private int lateInARow;
     private int lostInARow;
 
@@ -74,7 +75,10 @@ final class CrowdTrial {
         if (answers < FIRST_ANSWERS) {
             unqueuedMs += (tookMs - unqueuedMs) / ++answers;
         }
-        lateInARow = tookMs > lateMs() && nowMs >= restsUntilMs ? lateInARow + 1 : 0;
+        boolean isLate = tookMs > lateMs() && nowMs >= restsUntilMs;
+        lateSinceMs = isLate ? Math.min(lateSinceMs, nowMs) : Long.MAX_VALUE;
+        // One pause delays all the reads that are open, but none that leaves after it.
+        lateInARow = isLate ? lateInARow + (nowMs - tookMs >= lateSinceMs ? 1 : 0) : 0;
         if (lateInARow < LATE_IN_A_ROW) {
             return false;
         }
@@ -98,6 +102,7 @@ final class CrowdTrial {
     private void rest(long nowMs) {
         mostCalls = mostCalls(nowMs);
         lateInARow = lostInARow = 0;
+        lateSinceMs = Long.MAX_VALUE;
         restsUntilMs = nowMs + REST_MS;
         endsMs = restsUntilMs + TRIAL_MS;
     }

@@ -21,6 +21,9 @@ final class GatewayBacklog {
     /** A limit refuses a call within this time. */
     private static final long YOUNG_MS = 2000;
 
+    /** Of a service that takes one call a second, each of a few nodes has had a turn in this time. */
+    private static final long TURN_MS = 15_000;
+
     private static final int AVERAGE_OVER_CALLS = 50;
 
     private final CallCounts totals = new CallCounts();
@@ -31,8 +34,8 @@ final class GatewayBacklog {
     /** Those of the commands in a {@link HeldRoom}. */
     private final long[] held = new long[Priority.ALL.size()];
 
-    private final List<RecentCount> young = countOfEach();
-    private final List<RecentCount> taken = countOfEach();
+    private final List<RecentCount> young = countOfEach(YOUNG_MS);
+    private final List<RecentCount> taken = countOfEach(TURN_MS);
     private final List<DecayingRate> settled = rateOfEach(1000);
     private final List<DecayingRate> sent = rateOfEach(1000);
     private final DecayingRate peakSettled = new DecayingRate(100_000);
@@ -46,8 +49,8 @@ final class GatewayBacklog {
         return Priority.ALL.stream().map(_ -> new DecayingRate(windowMs)).toList();
     }
 
-    private static List<RecentCount> countOfEach() {
-        return Priority.ALL.stream().map(_ -> new RecentCount(YOUNG_MS)).toList();
+    private static List<RecentCount> countOfEach(long windowMs) {
+        return Priority.ALL.stream().map(_ -> new RecentCount(windowMs)).toList();
     }
 
     void pass(long elapsedMs) {

@@ -232,7 +232,7 @@ public final class GatewayScheduler {
             if (inFlightCall.state == State.OVERDUE) {
                 timeouts.outlasted(inFlightCall.kind);
             }
-            move(inFlightCall, State.WAITING);
+            move(inFlightCall, mayBeQueuedThere(inFlightCall) ? State.ACTIVE : State.WAITING);
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
             counts.add(Count.ANSWERED, serviceOf(inFlightCall), 1);
@@ -244,6 +244,12 @@ public final class GatewayScheduler {
                 declined += decided.succeeded() ? 0 : 1;
             }
         }
+    }
+
+    /** A refund or payout that is still running may wait for the adapter's own limiter. After a minute it counts as stuck. */
+    private boolean mayBeQueuedThere(InFlightCall inFlightCall) {
+        return (inFlightCall.kind == OperationRef.Kind.REFUND || inFlightCall.kind == OperationRef.Kind.PAYOUT)
+                && loop.wallMs() - inFlightCall.call().sinceMs() < GatewayBudget.FINAL_WITHIN_MS;
     }
 
     /** A slow service takes whichever call comes next, and new calls pause least. So the cluster's oldest hardly pauses. */

@@ -129,6 +129,20 @@ class ShopperDeadlinesTest extends ShopWorld {
         assertThat(waiting.size()).isEqualTo(1200);
     }
 
+    @Test
+    void norDoesOnePause() {
+        List<Reply> waiting = offerShoppers(1200, 50, 10);
+        time.passMs(20_000);
+        for (int leftMs = 1000; leftMs > 0; leftMs -= 50) {
+            world.gateway()
+                    .setWeather(Weather.parse("{\"latency_ms\": {\"p50\": %d, \"p99\": %<d}}".formatted(leftMs)));
+            time.passMs(50);
+        }
+        time.passMs(70_000);
+
+        assertThat(waiting.size()).isEqualTo(1200);
+    }
+
     private void expectASlowCrowdToEndInTime(int perS, int everyMs, int legs) {
         List<Reply> waiting = offerShoppers(60_000 / everyMs, everyMs, legs);
         time.passMs(62_000);

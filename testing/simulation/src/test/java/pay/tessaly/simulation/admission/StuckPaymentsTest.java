@@ -3,8 +3,10 @@ package pay.tessaly.simulation.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -248,6 +250,22 @@ class StuckPaymentsTest extends ShopWorld {
     @ExpectedToFail(value = "burst-of-refunds-ends-late", withExceptions = AssertionError.class)
     void evenIfItTakesTwoRequestsASecondInAll() {
         andAtAGatewayThatQueuesThem(2);
+    }
+
+    @Test
+    void andAtAnAdapterThatSaysTheyAreStillRunningUntilTheirTurn() {
+        shop.sell(100, 6000);
+        Map<String, Long> turnsMs = new HashMap<>();
+        long firstMs = time.nowMs() + 5000;
+        answer(
+                request -> request.target().equals("/v1/refunds")
+                        && time.nowMs()
+                                < turnsMs.computeIfAbsent(keyOf(request), _ -> firstMs + 1000L * turnsMs.size()),
+                409);
+        Refunds refunds = askForRefunds(300, 100);
+        time.passMs(100_000);
+
+        refunds.expectNoneLate();
     }
 
     @Test
