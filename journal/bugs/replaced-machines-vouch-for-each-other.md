@@ -15,6 +15,8 @@ Otherwise no peer is skipped. That refuses an empty folder, a replaced machine a
 **What has no fix.** The second machine may run on a copy of n1 that was made after n2 was cut off, and before n2 was replaced. The two then have the very state that they would have if n3 were dead and n1 had only restarted.
 Waiting in both would make every restart beside a dead node need an operator, who sees no more than they do and would say to go on. Waiting at the other end fails alike: the operator who replaced n2 has already said that it is dead.
 
+We built that wait all the same: without a synchronous archive, no silent peer was skipped. The clone then waited, and formed its majority as soon as the operator gave the `start-without` that the manual prescribes. So it only moved the loss behind a command, and was undone.
+
 **Cost.** Beside a dead node of three, or two of five, a node with an empty or old folder now waits for it or for `start-without`. So does one at a new address, until the directory lists it.
 
 **Test.** `NamesakeTest.aNodeThatWasReplacedUnawaresLetsNoUnlistedMachineIn` and `norOneAtTheListedAddress`. `norAnExactClone` is expected to fail.

@@ -35,6 +35,6 @@ We also weighed an exit at the first lost claim. But a dead run's claim can arri
 A node with an empty disk now waits while another's disk hangs, unless there are five. Until every node runs 0.6, the bug remains.
 
 **Test.** The suites `namesakes` and `five-namesakes`, and a fifth of the seeds of `faults` and `five-faults`. With the claims planted out
-(`no-claims-in-faults` and its like), `faults` failed at seed 43, and the first two at 5 and 1. `NamesakeTest` has the report and the exit.
+(`no-claims-in-faults` and its like), `faults` failed at seed 43, and the first two at 5 and 1. `NamesakeTest` has the report and the exit, and `NamesakeIT` has them on real processes.
 
 A claim also tells an old report from a new one, so the planted `no-nonce` now shows only at the level of 0.4. `offer-without-nonce` and `own-disk-excuses` were hidden too: their scripts let the replica hear too few peers to make a claim. They now let it make one first.
