@@ -30,6 +30,7 @@ final class FeedEnds {
     /** How far ahead the last probe had to go. A busy feed grows while it is probed, so each that finds its row is followed by one twice as far. */
     private long lastStride;
 
+    private long probedAfterSeq;
     private String problem = "";
 
     /** @param feed one that has shown a first row */
@@ -49,7 +50,10 @@ final class FeedEnds {
     void probeAfter(long lastSeq, long newRows) {
         if (!isProbing) {
             isProbing = true;
-            long stride = newRows == 0 ? 0 : lastStride * 3 / 4;
+            // A probe counts only once the feed has got that far, and a new reader's first page is no measure of its
+            // growth.
+            long stride = newRows == 0 ? 0 : Math.clamp(2 * (lastSeq - probedAfterSeq), 0, lastStride * 3 / 4);
+            probedAfterSeq = lastSeq;
             probe(Math.max(1, lastSeq), stride, Math.max(2 * stride, Math.max(lastStride, newRows + 1)));
         }
     }
