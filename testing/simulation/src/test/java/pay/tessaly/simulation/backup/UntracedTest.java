@@ -379,7 +379,7 @@ class UntracedTest {
     /** The gateway has the same record as if it had been passed in time. */
     @Test
     void norIsAManualOneThatWasPassedSinceCaptured() {
-        statusAfterALostTimeout(true);
+        assertThat(statusAfterALostTimeout(true)).isEqualTo("authorized");
 
         expectOnlyItsShopsWordToCaptureIt();
     }
