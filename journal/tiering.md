@@ -75,8 +75,8 @@ Each replica reads a segment back before it evicts it. That fetches the history 
 A patched build ran 59 suites, two seeds each, with nothing kept local and a cache of 32 pages. The limits that depend on the cache's size were cut to match.
 With eight pages and the usual limits, event pages never ended, as expected. 56 suites passed. `inherited-outbox` starts at a level that has no archive.
 
-In one seed of `colliding-ids` a command read an evicted record. The likely cause is that a parked hold counts as hidden by its key's hash alone, of which that suite keeps a few bits and the product 80.
-One seed of `split-holds` had ended three of its four splits 60 s after the heal. Neither was traced further.
+`colliding-ids` found [a hold that was evicted too early](bugs/colliding-key-evicts-an-open-hold.md), and `split-holds` [a split that never ended](bugs/split-outgrows-the-evicted-cache.md).
+With those fixed, each passes 12 seeds. That build left out the comparison of the replicas' histories, which itself needs a whole history in the cache.
 
 ## What it saves and costs
 

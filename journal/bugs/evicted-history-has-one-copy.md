@@ -1,6 +1,6 @@
 # evicted-history-has-one-copy
 
-**Found by** reading the code. **Fixed.**
+**Found by** reading the code. **Fixed, but for the loss of a whole store when no second is named.**
 
 **How it showed.** If the store lost an evicted segment, its checkouts got 503 for good, and no restore worked.
 
@@ -12,6 +12,9 @@ what is lost. That also makes the second copies after an upgrade, a take-over or
 **Not chosen.** Evicting only what a backup has: the cluster can't know that the backup still exists, and nothing could put its records back. Requiring a second store: that would stop the eviction of every cluster that has one, until its disks filled.
 So with one store, the loss of that whole store still takes the evicted checkouts with it.
 
+**An attempt that failed.** A build refused `keep-local` without a second store. The regression script `split-counts-evicted-sales-twice` then couldn't run, since it evicts with one store, as the manual of 0.5 allows. Evicting nothing would fail it too.
+Left to try: each replica keeps a share of the old segments. That gives up a third of the saving, and rebuilds and restores would have to fetch their share.
+
 **Cost.** Evicted history takes twice the room in the store, and each replica reads it back twice.
 
-**Test.** `EvictedCopiesTest`, and `TroubledStoreTest.historyThatTheStoreSpoilsIsWrittenAgain`.
+**Test.** `EvictedCopiesTest`, and `TroubledStoreTest.historyThatTheStoreSpoilsIsWrittenAgain`. `EvictedCopiesTest.andWithoutOne` is expected to fail.

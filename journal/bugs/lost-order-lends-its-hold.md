@@ -35,3 +35,8 @@ And a hold from before 0.5 isn't taken up by an order that names the present era
 **Test.** The suite `lost-orders`, with a planted bug for the search and one for the callback. `UntracedTest.aLostHoldIsTakenUpOnlyByAnOrderWithItsCard` has the backup's case, and the two tests after it have holds without terms.
 
 Release 0.6 took the table's last option too, so [a complete archive loses no such order](take-over-leaves-holds.md).
+
+**What is left.** A lossy restore loses an order that began before 0.5, and a client sends its id again with the same total and another card. `UntracedTest.norByOneThatIsSentAgainWithAnotherCard` is expected to fail.
+
+A build refused every hold without terms. In the regression script `restore-refuses-old-numeric-ids`, an honest repeat of a confirmed and charged order then got 409, and its seller was never credited. That is worse.
+Left to try: replay the authorization under its old key, which the gateway rejects for another card. That needs each old release's exact request, and works only while the key lives.

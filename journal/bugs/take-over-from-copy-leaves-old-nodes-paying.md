@@ -1,6 +1,6 @@
 # take-over-from-copy-leaves-old-nodes-paying
 
-**Found by** a model's reading of the manual and the journal. **Fixed, but for a snapshot, and a key that is newer than the backup.**
+**Found by** a model's reading of the manual and the journal. **Fixed, but for a recent snapshot, and a key that is newer than the backup.**
 
 **How it showed.** A take-over of a copy of the store went live at once, while the old nodes never saw its seal. After any restore that lost history, nothing checked that they were stopped.
 
@@ -14,6 +14,11 @@ A mistyped key passed for a revoked one, since a gateway refuses both. Nodes now
 **A wrong guess:** that a copy at the same address can't be told from the store. Its bytes can't.
 
 **What is left.** A volume's snapshot or a provider's replica keeps those times. It equals the store of a cluster that was lost when it was taken, so [the same proof](archive-tail-loss-is-unseen.md) holds, unless a payment of the old nodes is in the feed.
+`promote` refuses to guess if the archive's last write is over ten minutes old, so only a younger one passes.
+
+**An attempt that failed.** A build made that limit zero, which ends the bug by refusing every plain `promote` of a lost cluster. The regression script `standby-confirms-what-a-restore-drops`, which follows the manual's three steps, then got no promotion.
+Left to try: ask the old nodes' addresses whether they still serve. That would find only those that can be reached.
+
 A key that the old nodes got after the backup is known only to the operator, so nothing can check its spelling. Nor can the keys on record be read under another cluster secret.
 
 **Test.** `CopiedArchiveTest` and `OldKeysTest`. `CopiedArchiveTest.norIsASnapshotOfItsVolume` is expected to fail.
