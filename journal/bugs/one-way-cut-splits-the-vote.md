@@ -15,6 +15,8 @@ Both then stood at once. Their next terms began less than a message's flight apa
 | A rival counts as behind only while there is no leader, and the worse of two candidates waits 500 ms longer | 2,205 ms | 1,385 ms |
 | A leader also tells its followers that it has stepped down | 1,830 ms | 1,385 ms |
 
+With syncs of 1.2 s, that word left a shard without a lease for 12 s in 2 seeds of 31. So a leader whose commits are slow says nothing.
+
 We first suspected that the library reported no change of role when it lost its leader. It does.
 
 **Cost.** If the better candidate dies just after a split vote, the election takes 500 ms longer.

@@ -3,8 +3,10 @@ package pay.tessaly.api.gateways;
 import java.util.function.Consumer;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.part.AnyPast;
 import pay.tessaly.engine.part.Coverage;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -16,9 +18,11 @@ final class OpenWork {
     private final Placement placement;
     private final int place;
     private final Consumer<String> ifFound;
+    private final boolean takesAnyPast;
     private boolean isFound;
 
-    private OpenWork(Exchange exchange, int place, Consumer<String> ifFound) {
+    private OpenWork(Exchange exchange, int place, boolean takesAnyPast, Consumer<String> ifFound) {
+        this.takesAnyPast = takesAnyPast;
         this.exchange = exchange;
         placement = exchange.placement();
         this.place = place;
@@ -26,8 +30,8 @@ final class OpenWork {
     }
 
     /** @param ifFound gets the saga's key */
-    static void find(Exchange exchange, int place, Runnable ifNone, Consumer<String> ifFound) {
-        OpenWork search = new OpenWork(exchange, place, ifFound);
+    static void find(Exchange exchange, int place, boolean takesAnyPast, Runnable ifNone, Consumer<String> ifFound) {
+        OpenWork search = new OpenWork(exchange, place, takesAnyPast, ifFound);
         Fanout.forEach(
                 ShardKinds.shards(search.placement),
                 (shard, done) -> search.ask(shard, DeadlineIndex.NO_PAGE, done),
@@ -35,7 +39,8 @@ final class OpenWork {
     }
 
     private void ask(Shard shard, long page, Runnable done) {
-        exchange.read(shard, Coverage.of(placement, new Query.OpenAt(place, page)), answer -> {
+        Encodable query = Coverage.of(placement, new Query.OpenAt(place, page));
+        exchange.read(shard, takesAnyPast ? AnyPast.of(placement, query) : query, answer -> {
             String saga = answer.text();
             long next = answer.number();
             if (isFound || exchange.isAnswered()) {

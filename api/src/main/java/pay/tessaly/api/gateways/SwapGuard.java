@@ -86,7 +86,12 @@ record SwapGuard(Exchange exchange, GatewayLinks links) {
                             }));
             return;
         }
-        OpenWork.find(exchange, before.place(), then, saga -> requireHold(after, reading, saga, then));
+        OpenWork.find(
+                exchange,
+                before.place(),
+                /* takesAnyPast= */ true,
+                then,
+                saga -> requireHold(after, reading, saga, then));
     }
 
     private void requireHold(GatewayEntry after, Reading reading, String saga, Runnable then) {

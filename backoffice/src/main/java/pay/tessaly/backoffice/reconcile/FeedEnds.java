@@ -12,6 +12,7 @@ import pay.tessaly.engine.gateway.Settlements;
 final class FeedEnds {
     private static final int KEPT = 256;
 
+    private static final long SMALL_STRIDE = 16;
     private static final long MAX_STRIDE = 1 << 24;
 
     /** An answer to a request at this time showed no row after this one. */
@@ -52,9 +53,11 @@ final class FeedEnds {
             isProbing = true;
             // A probe counts only once the feed has got that far, and a new reader's first page is no measure of its
             // growth.
-            long stride = newRows == 0 ? 0 : Math.clamp(2 * (lastSeq - probedAfterSeq), 0, lastStride * 3 / 4);
+            long mostStride = probedAfterSeq == 0 ? 0 : Math.max(0, 2 * (lastSeq - probedAfterSeq));
+            long stride = newRows == 0 ? 0 : Math.min(mostStride, lastStride * 3 / 4);
+            long usualStride = Math.min(mostStride + SMALL_STRIDE, Math.max(lastStride, newRows + 1));
             probedAfterSeq = lastSeq;
-            probe(Math.max(1, lastSeq), stride, Math.max(2 * stride, Math.max(lastStride, newRows + 1)));
+            probe(Math.max(1, lastSeq), stride, Math.max(2 * stride, usualStride));
         }
     }
 

@@ -297,6 +297,7 @@ public final class Consensus {
                 following.onLeaderKnown();
                 followers.startListening(loop.nowMs());
             }
+            boolean isDiskSlow = replication.awaitsOwnDisk() || patience.lastCommitMs() > LEASE_MS;
             replication.reset();
             renewals.clear();
             if (isLeader()) {
@@ -305,7 +306,8 @@ public final class Consensus {
                 patience.onElected(elections.tookMs());
             } else {
                 patience.end();
-                if (ledTerm == log.term() && owner.electsEarly()) {
+                // Claims show that the level is V0_6. Where disks are slow, a hurried election only fails.
+                if (ledTerm == log.term() && log.knowsClaims() && !isDiskSlow) {
                     voting.announceSteppingDown();
                 }
                 ledTerm = NO_TERM;

@@ -66,6 +66,7 @@ final class GatewayIdentity {
 
     private volatile boolean proved;
     private volatile boolean keySuspect;
+    private volatile boolean isUnused;
     private @Nullable String provedMark;
     private @Nullable String provedReference;
     private String fault = "";
@@ -133,6 +134,11 @@ final class GatewayIdentity {
     /** Any thread may ask. */
     boolean isProved() {
         return proved;
+    }
+
+    /** Whether nothing has settled there, by its own word and the cluster's record. Any thread may ask. */
+    boolean isUnused() {
+        return isUnused;
     }
 
     /** A call got a 401. Any thread may say so. */
@@ -216,9 +222,11 @@ final class GatewayIdentity {
             first = "";
         }
         answers++;
+        isUnused &= mark == null;
         keySuspect = false;
         if (mark == null) {
             if (isAtOwnAddress(settings)) {
+                isUnused = first.isEmpty();
                 judgeByHolds(first, reference);
             }
         } else if ((first.equals(mark) && (recorded == null || recorded.equals(reference)))

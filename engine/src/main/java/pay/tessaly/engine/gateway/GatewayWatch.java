@@ -111,6 +111,14 @@ public final class GatewayWatch {
             public void send(Request request, long timeoutMs, Consumer<Response> then) {
                 if (place < identities.size() ? identities.get(place).isProved() : ticked) {
                     endpoint.send(request, timeoutMs, then);
+                } else if (place < identities.size()
+                        && identities.get(place).isUnused()
+                        && request.target().startsWith("/v1/settlements")) {
+                    // After a restart, no shard serves until it has seen that feed to be empty.
+                    endpoint.send(
+                            request,
+                            timeoutMs,
+                            page -> then.accept(page.bodyText().strip().contains("\n") ? Response.NO_ANSWER : page));
                 } else {
                     caller.loop().execute(() -> then.accept(Response.NO_ANSWER));
                 }

@@ -58,14 +58,16 @@ class OneLinkTest {
 
     /** The cut comes at each point between two rounds of pings. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 100, 200, 300, 400})
+    @ValueSource(ints = {0, 100, 200, 300, 400})
     void thatTakesNoLongerThanAfterACrash(int laterMs) {
         assertThat(handOverMs(laterMs)).isLessThan(2000);
     }
 
     private long handOverMs(int laterMs) {
         Shard shard = settle(Shard.DIRECTORY_ID);
-        time.passMs(laterMs);
+        if (laterMs > 0) {
+            time.passMs(laterMs);
+        }
         long cutMs = time.nowMs();
         AtomicLong ledMs = new AtomicLong();
         time.repeat(10, () -> !linkedTo(shard).leads(shard.id()), () -> ledMs.set(time.nowMs()));

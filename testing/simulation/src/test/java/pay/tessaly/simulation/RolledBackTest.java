@@ -218,6 +218,10 @@ class RolledBackTest {
         assertThat(statusesOf(world, "PUT", PAYOUTS + "p", PAYOUT)).containsExactly(503);
 
         world.gateway().intercept(_ -> null);
+        assertThat(world.client()
+                        .await("PUT", SALE + "1?wait=9", Probe.CHECKOUT)
+                        .text("status"))
+                .isEqualTo("completed");
         assertThat(world.client().await("PUT", PAYOUTS + "p?wait=9", PAYOUT).text("status"))
                 .isEqualTo("paid");
     }

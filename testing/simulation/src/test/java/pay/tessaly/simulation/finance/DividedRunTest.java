@@ -93,6 +93,7 @@ class DividedRunTest {
         shop.time.passMs(5000);
 
         assertThat(shop.payoutsAt(2)).containsExactly(1000L);
+        assertThat(shop.run("r")).isEqualTo("completed 2500");
     }
 
     /** The nodes have the disks of the last test, and get the same answers. So no rule can pass both. */
