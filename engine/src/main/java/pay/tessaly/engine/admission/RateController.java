@@ -27,6 +27,9 @@ final class RateController {
     /** Overload doesn't make a gateway take this many times fewer than it lately has. A fault does. */
     private static final double COLLAPSE = 2.5;
 
+    /** So many refusals for each request that is taken are a flood. */
+    private static final double FLOOD = 3;
+
     /** A cut confirms the one before if the gateway took no more than this many times as much. */
     private static final double AGREEMENT = 1.25;
 
@@ -186,7 +189,11 @@ final class RateController {
         double beforePerS = lastTakenPerS;
         lastTakenPerS = Math.max(0, 1000 * taken / sampleMs);
         boolean mayBeFailing = isDown || COLLAPSE * lastTakenPerS < takenLately.perS();
-        isUnconfirmed = mayBeFailing || (isUnconfirmed && !(hasDoubled && lastTakenPerS < AGREEMENT * beforePerS));
+        // In a flood, what was taken is the small difference of two large counts, which don't cover quite the same
+        // time.
+        boolean isRough = Double.isInfinite(perS) && refused > FLOOD * taken;
+        isUnconfirmed =
+                mayBeFailing || isRough || (isUnconfirmed && !(hasDoubled && lastTakenPerS < AGREEMENT * beforePerS));
         hasDoubled = false;
         lastShare = refused / judged;
         vainCuts = wasVain ? vainCuts + 1 : 0;
