@@ -93,6 +93,7 @@ public final class Decisions implements Scenario {
         if (world.machines().size() >= 6 && time.chance(0.5)) {
             loseTheDirectory();
         }
+        expectKeptKeysToWork();
     }
 
     /** Each call to a frozen node takes the client's whole timeout, so a few unlucky draws would use up its minute. */
@@ -103,6 +104,23 @@ public final class Decisions implements Scenario {
             choices.removeAll(away);
             return drawn;
         };
+    }
+
+    private void expectKeptKeysToWork() {
+        long deadlineMs = time.nowMs() + 20_000;
+        for (ScopedKey key : kept) {
+            List<Machine> refusing = new ArrayList<>(world.machines());
+            while (!refusing.isEmpty() && time.nowMs() < deadlineMs) {
+                for (Machine machine : List.copyOf(refusing)) {
+                    key.tryAt(
+                            world,
+                            machine,
+                            reply -> refusing.removeIf(each -> reply.isSuccess() && each.equals(machine)));
+                }
+                time.passMs(200);
+            }
+            Violation.unless(refusing.isEmpty(), "the good key %s doesn't work at %s", key.name(), refusing);
+        }
     }
 
     private void tryLeakedKey(ScopedKey key) {
