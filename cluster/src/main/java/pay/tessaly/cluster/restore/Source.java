@@ -65,8 +65,8 @@ public record Source(
                 : epoch.lastObjects().mapToLong(LogObject::atMs).reduce(0, Math::max);
     }
 
-    /** The time of day at which a node last wrote to it, as each does every second. Empty if they ran release 0.5. */
+    /** The time of day at which a node last wrote to it, as each does every second. Empty if they ran release 0.5, or it is known to lack its end. */
     public OptionalLong lastWrittenMs() {
-        return epoch.heads().mapToLong(LogObject::atMs).max();
+        return isComplete ? epoch.heads().mapToLong(LogObject::atMs).max() : OptionalLong.empty();
     }
 }

@@ -144,6 +144,23 @@ class TroubledStoreTest extends ArchivedShop {
         assertThatThrownBy(() -> operator.takeOver(() -> {})).hasMessageContaining("is missing from the archive");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTakeOverThatExpectsALossNeedsNoHead(boolean trails) {
+        if (trails) {
+            trail("trailing");
+        } else {
+            operator.acceptLoss();
+        }
+        world.machines().forEach(Machine::destroy);
+        time.passMs(1000);
+        objectsIn("/head/").forEach(head -> store.objects().put(head, new byte[100]));
+
+        operator.start(operator.takeOver(() -> {}), 3);
+
+        assertThat(shop.payable("a")).isEqualTo(1000);
+    }
+
     /** The store takes the objects after a hole, but no later one that would say that the hole was ever filled. */
     @Test
     void aWarmStandbyGivesWhatANewFolderGivesFromACopyWithAHole() {
