@@ -8,7 +8,7 @@ package pay.tessaly.engine.gateway;
 public final class GatewayHealth {
     private static final long MIN_PATIENCE_MS = 2000;
 
-    /** Only an order can show that authorizations work again, so one is let through this often. */
+    /** Only an order can show that authorizations work again, so one is let through this long after the last. */
     private static final long TRIAL_EVERY_MS = 2000;
 
     /** The same while even the probes go unanswered, in case it is only the search that is down. */
@@ -54,6 +54,9 @@ public final class GatewayHealth {
             recentAnswerMs += seen.answerMs;
             answerMs += ((double) seen.answerMs / seen.answers - answerMs) / 8;
         }
+        if (seen.authorizations > 0 && isHealthy(nowMs)) {
+            lastTrialMs = nowMs;
+        }
         ofAll.add(seen.requests, seen.answers > 0, nowMs);
         ofAuthorizations.add(seen.authorizations, seen.authorized > 0 || isBack, nowMs);
         long sinceMs = Math.min(ofAll.sinceMs, ofAuthorizations.sinceMs);
@@ -85,8 +88,9 @@ public final class GatewayHealth {
     }
 
     private synchronized boolean takeTrial(long nowMs) {
-        boolean isDue =
-                nowMs - Math.max(lastTrialMs, downAtMs) >= (isSilent(nowMs) ? BLIND_TRIAL_EVERY_MS : TRIAL_EVERY_MS);
+        boolean isDue = isSilent(nowMs)
+                ? nowMs - Math.max(lastTrialMs, downAtMs) >= BLIND_TRIAL_EVERY_MS
+                : lastTrialMs <= nowMs - TRIAL_EVERY_MS;
         lastTrialMs = isDue ? nowMs : lastTrialMs;
         return isDue;
     }
