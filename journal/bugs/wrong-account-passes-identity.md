@@ -13,11 +13,13 @@ We first meant to keep the first answered operation in the settings. A cluster f
 
 **Before any hold is known.** A capture counts too, in case its row isn't on record yet. A call that was never answered may have made nothing, so its absence alone proves nothing. It must be found by the search if there is any cause for doubt:
 
-- Some node has had another key for this gateway.
+- The key comes from the node's environment, and some node has had another.
 - The feed's first reference isn't the cluster's. With no row on record, such a feed is refused even if nothing is open.
 - The call is a payout and the feed is empty, since a second payout can't be taken back.
 
 `--confirm-gateway` overrules each. A key that replaces a revoked one through the API was taken unchecked, and must now show a known hold.
+
+Our first version also barred the feed in those cases, and counted keys that the API had checked. A model-run test showed that one lost call and a restart of all nodes then stopped the whole cluster, which waits for every feed. An empty feed may now be read.
 
 **Cost.** Until something has settled at a gateway, a starting node calls it only once all shards have answered. In the three cases above, the right account can need `--confirm-gateway` too.
 

@@ -65,6 +65,34 @@ class OtherAccountTest {
                 .isEqualTo("other_account");
     }
 
+    @Test
+    void aLostPayoutAtAnUnusedGatewayStopsNoOther() {
+        String atFirst = "\"payment_methods\": [{\"gateway\": \"gateway-1\", \"token\": \"tok\"}]";
+        world.addGateway();
+        world.watchGateway();
+        world.found();
+        order("c", atFirst);
+        time.passMs(10_000);
+        CardGateway unused = world.gateways().getLast();
+        unused.intercept(request -> DoubtWorld.isWrite(request) ? Response.NO_ANSWER : null);
+        world.client()
+                .await(
+                        "PUT",
+                        "/v1/sellers/s/payouts/p",
+                        "{\"currency\": \"USD\", \"amount\": 500, \"gateway\": \"gateway-2\"}");
+        time.passMs(1000);
+        world.machines().forEach(Machine::kill);
+        unused.intercept(_ -> null);
+        world.machines().forEach(Machine::start);
+        time.passMs(30_000);
+        order("later", atFirst);
+        time.passMs(5000);
+
+        assertThat(world.client().get("/v1/checkouts/later").path("status").asString())
+                .isEqualTo("completed");
+        assertThat(unused.operations()).isEmpty();
+    }
+
     private void sellAtTheSecondOfTwoNames(String... statesOfFirst) {
         world.addGateway();
         world.found();
