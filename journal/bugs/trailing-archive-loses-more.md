@@ -1,6 +1,6 @@
 # trailing-archive-loses-more
 
-**Found by** a drill on overloaded CPUs. **Fixed.**
+**Found by** a drill on overloaded CPUs. **Fixed while the store is well.**
 
 **How it showed.** A trailing archive lost 11 s, where the aim is 5. One shard without a leader stopped the protection of all.
 
@@ -14,8 +14,11 @@ It doesn't refuse if its node has seen the store fail since that cut, since goin
 
 **Wrong guesses.** That refusing would make it a synchronous archive: no payment waits, and an outage of the store stops nothing. And that a new leader could count from its own start: two changes of leader then let 10 s of sales through.
 
+At first a slow store counted as well. A model-run test then had 17 to 52% of its checkouts refused beside a bucket that took about a second for each call, and none beside a dead one.
+A write of over 500 ms now counts as a failure, so a slow store still lengthens the loss. That may be what the first drill met.
+
 **Cost.** With a trailing archive, a checkout shard without a leader stops payouts after 5 s, and a directory without one stops all new payments.
 
 Open payments still end meanwhile, and holds, adjustments and settings are still taken. As the manual says, those are unprotected until the shard is back. The drill at 25,000 a second wasn't repeated.
 
-**Test.** In `TroubledStoreTest`, `oneShardWithoutALeaderLeavesTheOthersProtected` and the three after it.
+**Test.** In `TroubledStoreTest`, `oneShardWithoutALeaderLeavesTheOthersProtected` and the four after it.

@@ -286,7 +286,7 @@ public final class ArchiveGate implements Gate {
         asked.reply.accept(now != null && asked.bookmark.leadsTo(now) ? Answer.ok(asked.bookmark) : READ_REFUSED);
     }
 
-    /** Payments go on while the store is down, and until the cuts have caught up after that. */
+    /** Payments go on while the store is slow or down, and until the cuts have caught up after that. */
     @Override
     public boolean isCutOverdue() {
         if (stage != Stage.TRAILING || uplink == null) {

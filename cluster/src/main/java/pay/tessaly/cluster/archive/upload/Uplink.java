@@ -28,6 +28,9 @@ public final class Uplink {
     private static final String HEALTH_CHECK = "archive";
     private static final long TICK_MS = 250;
 
+    /** A cut takes several writes in a row, so a store that is slower than this makes it late by itself. */
+    private static final long SLOW_MS = 500;
+
     /**
      * How far the archive is with a shard that this node leads.
      *
@@ -99,7 +102,9 @@ public final class Uplink {
         } else {
             first.view().health().fail(HEALTH_CHECK, problem);
         }
-        if (!problem.isEmpty() || !failures.lasting().isEmpty()) {
+        if (!problem.isEmpty()
+                || !failures.lasting().isEmpty()
+                || log.waitedMs(first.loop().nowMs()) > SLOW_MS) {
             failedMs = first.loop().nowMs();
         }
         first.loop().schedule(TICK_MS, this::tick);

@@ -423,6 +423,17 @@ class TroubledStoreTest extends ArchivedShop {
         }
     }
 
+    @Test
+    void andWhileItIsSlow() {
+        trail("trailing");
+        store.delay(1400, 1400);
+
+        for (int each = 0; each < 150; each++) {
+            assertThat(once("PUT", "/v1/checkouts/s" + each, ORDER)).matches(Reply::isSuccess);
+            time.passMs(200);
+        }
+    }
+
     private void loseAllWhileLeaderless(int shard, Runnable work) {
         leaveLeaderless(shard);
         time.passMs(5000);
