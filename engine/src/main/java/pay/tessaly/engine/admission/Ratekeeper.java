@@ -20,6 +20,9 @@ final class Ratekeeper {
     /** A lane is slow from when it refuses far more new calls than it settles, until it has refused few for this long. */
     private static final long SLOW_FOR_MS = 30_000;
 
+    /** The first calls that a lane settles after a run of refusals may as well be the end of that run. */
+    private static final long SETTLES_FOR_MS = 1000;
+
     private static final int WHOLE_BIT = 1 << Priority.ALL.size();
 
     private static final class Lane {
@@ -28,6 +31,7 @@ final class Ratekeeper {
         final DecayingRate settled = new DecayingRate(2000);
         final DecayingRate paceWhileSlow = new DecayingRate(5000);
         long slowForMs;
+        long settlingMs;
 
         Lane(Limit last, boolean isUnconfirmed) {
             rate = new RateController(last.perS(), last.perS(), isUnconfirmed, SMALL_LANE_PER_S);
@@ -35,7 +39,10 @@ final class Ratekeeper {
 
         double capacityPerS(long nowRefusedAtOnce, long nowSettled, long elapsedMs) {
             List.of(refusedAtOnce, settled, paceWhileSlow).forEach(each -> each.pass(elapsedMs));
-            boolean isSlow = refusedAtOnce.count() > (slowForMs > 0 ? settled.count() / 2 : 2 * settled.count() + 3);
+            settlingMs = settled.count() < 0.1 ? 0 : settlingMs + elapsedMs;
+            boolean isSlow = slowForMs > 0
+                    ? refusedAtOnce.count() > settled.count() / 2
+                    : settlingMs >= SETTLES_FOR_MS && refusedAtOnce.count() > 2 * settled.count() + 3;
             slowForMs = isSlow && nowSettled > 0 ? SLOW_FOR_MS : slowForMs - elapsedMs;
             refusedAtOnce.add((double) nowRefusedAtOnce);
             settled.add((double) nowSettled);
