@@ -434,6 +434,41 @@ class TroubledStoreTest extends ArchivedShop {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "trailing-archive-loses-more", withExceptions = AssertionError.class)
+    void aSlowStoreLosesAtMostFiveSecondsOfSalesToo() {
+        trail("trailing");
+        store.delay(4000, 4000);
+        List<String> sold = new ArrayList<>();
+        for (int each = 0; each < 150; each++) {
+            String path = "/v1/checkouts/s" + each;
+            if (once("PUT", path, ORDER).isSuccess()) {
+                sold.add(path);
+            }
+            time.passMs(200);
+        }
+        store.delay(1, 1);
+        loseAllAndStandBy();
+
+        assertThat(sold)
+                .filteredOn(path -> shop.call("GET", path, "").status() == 404)
+                .hasSizeLessThanOrEqualTo(25);
+    }
+
+    @Test
+    @ExpectedToFail("damaged-head-fails-take-over-after-seal")
+    void aHeadThatIsDamagedAfterItsProcessHasEndedIsMended() {
+        List<String> heads = List.copyOf(objectsIn("/head/"));
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        time.passMs(20_000);
+        heads.forEach(head -> store.objects().put(head, new byte[100]));
+        time.passMs(600_000);
+        loseAllAndStandBy();
+
+        assertThat(shop.payable("a")).isEqualTo(1000);
+    }
+
     private void loseAllWhileLeaderless(int shard, Runnable work) {
         leaveLeaderless(shard);
         time.passMs(5000);

@@ -384,6 +384,12 @@ class UntracedTest {
         expectOnlyItsShopsWordToCaptureIt();
     }
 
+    @Test
+    @ExpectedToFail(value = "restore-revives-unvoided-challenge", withExceptions = AssertionError.class)
+    void norDoesItReadAsAuthorized() {
+        assertThat(statusAfterALostTimeout(true)).isNotEqualTo("authorized");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norOneThatWasCanceledBeforeItsAuthorizationAnswered(boolean isInBackup) {

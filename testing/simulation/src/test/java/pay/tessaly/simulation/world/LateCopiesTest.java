@@ -44,6 +44,19 @@ class LateCopiesTest {
         world.found();
     }
 
+    @Test
+    @ExpectedToFail(value = "late-copy-undoes-later-command", withExceptions = AssertionError.class)
+    void aCopyOfAReleaseThatFoundNoHoldReleasesNoLaterOne() {
+        String hold = "/v1/sellers/s/payout-holds/h";
+        answer(send("n0", "DELETE " + hold, "one"));
+        answer(send("n0", "PUT " + hold + " {'reason':'papers'}", "two"));
+        var placed = world.client().get(hold);
+
+        answer(send("n1", "DELETE " + hold, "one"));
+
+        assertThat(world.client().get(hold)).isEqualTo(placed);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = OPPOSITES)
     void aCopyThatTheNetworkHeldUpUndoesNoLaterCall(String first, String later) {
