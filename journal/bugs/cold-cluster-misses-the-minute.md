@@ -21,6 +21,8 @@ That is the load of [a crowded restart](crowded-restart-misses-the-minute.md), w
 
 **With 0.5,** the run on 970 machines [wasn't repeated](../separate-machines.md#970-machines-not-run). On 201, with a sale that began 65 s after the nodes started, the slowest of 2.27 million checkouts took 13.7 s. But 0.3.0 had none late at that size either, so this doesn't show a fix.
 
+**With 0.6,** 84 cold nodes with heaps of 800 MB shared 28 cores of one machine. In one run they accepted all of 5,000 checkouts a second for 70 s, and the slowest took 8.8 s. That size doesn't show the bug.
+
 **What to do.** Give a new cluster a minute before a sale, so that its nodes finish [their rehearsals](../rehearsal.md). Its gain has been measured only on three nodes.
 
 **Test.** `StarvedNodesTest.coldNodesKeepTheMinute` is expected to fail. `coolNodesKeepTheMinute` is its control.
