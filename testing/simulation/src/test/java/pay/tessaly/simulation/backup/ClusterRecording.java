@@ -45,6 +45,8 @@ final class ClusterRecording {
             "checkouts/cart/legs/flo/funds",
             "checkouts/evicted-cart",
             "checkouts/returned/full-refunds/all",
+            "checkouts/disputed",
+            "checkouts/disputed/entries",
             "checkouts/cardless",
             "checkouts/held",
             "checkouts/old-0",
@@ -107,6 +109,7 @@ final class ClusterRecording {
         world.machines().forEach(Machine::start);
         assertThat(world.time().passUntil(world::isReady, 60_000)).isTrue();
         chargeBack();
+        winOneLegAndLoseAnother();
         keepBooks();
         world.time().passMs(65_000);
         READS.forEach(this::noteAnswer);
@@ -133,19 +136,32 @@ final class ClusterRecording {
     }
 
     private void chargeBack() {
-        CardGateway gateway = world.gateways().getLast();
-        OperationRecord capture = gateway.operations().stream()
-                .filter(each -> each.type() == OperationType.CAPTURE && each.amount() == 900)
-                .filter(each -> "cart".equals(each.checkout()))
-                .findFirst()
-                .orElseThrow();
-        gateway.control("POST", "/sim/chargebacks", "{\"operation\": \"" + capture.id() + "\"}");
-        world.time().passMs(5000);
+        befall("chargebacks", "cart", OperationType.CAPTURE, 900);
+
         String allocation = "late-facts/"
                 + world.client().get("/v1/late-facts").at("/late_facts/0/id").asString() + "/allocation";
         put(allocation, "{'fee': 90, 'platform_share': 10}");
         world.time().passMs(5000);
         noteAnswer(allocation);
+    }
+
+    private void winOneLegAndLoseAnother() {
+        sell("disputed");
+        befall("chargebacks", "disputed", OperationType.CAPTURE, 900);
+        befall("chargeback-reversals", "disputed", OperationType.CHARGEBACK, 900);
+        befall("failures", "disputed", OperationType.CAPTURE, 5000);
+        assertThat(world.client().get("/v1/late-facts").path("late_facts")).hasSize(4);
+    }
+
+    /** @param lateFact its path at the simulated gateway */
+    private void befall(String lateFact, String checkout, OperationType type, long amount) {
+        CardGateway gateway = world.gateways().getLast();
+        OperationRecord operation = gateway.operations().stream()
+                .filter(each -> each.type() == type && each.amount() == amount && checkout.equals(each.checkout()))
+                .findFirst()
+                .orElseThrow();
+        gateway.control("POST", "/sim/" + lateFact, "{\"operation\": \"" + operation.id() + "\"}");
+        world.time().passMs(5000);
     }
 
     private void keepBooks() {
