@@ -24,10 +24,15 @@ drains by itself, and that answer was then unreadable. `UnfitHostTest` showed it
 
 **Open** for a call without the headers. A late copy of a resume has the bytes of a new resume, and comes at the same moment,
 so waiting shows nothing. `LateCopiesTest.aLateCopyWithoutARequestIdUndoesNothing` is expected to fail.
-The headers guard only the directory's settings. A release of a payout hold that got 404 can, as a late copy, release a hold that was placed under its id since.
 
-**Cost.** Two optional headers, and one more round trip for each administrative change. The version counts once all nodes run 0.6.
+**The release of a payout hold** is no change of the settings, so the headers didn't guard it. One that came before its hold
+could, as a late copy, release it. Now a release that asks for a version gets one only once its hold exists, and an id is
+never used again. For a caller that sends only a request id, the shard keeps each request that found no hold.
+Marking the id as released would need no header, but a mistyped release would then make the real hold's placing fail.
+
+**Cost.** Two optional headers, and one more round trip for each administrative change and each release of a hold. The version counts once all nodes run 0.6.
 
 **Test.** `LateCopiesTest.aCopyThatTheNetworkHeldUpUndoesNoLaterCall` and `norDoesTheOnlyCopyOfACallThatWasGivenUp`, each for ten
-pairs of calls, and `evenIfTheLaterCallChangedNothing`. `TessalyTest.allCopiesOfACallHaveOneIdAndTheNextCallAnother` and
+pairs of calls, `evenIfTheLaterCallChangedNothing`,
+`aCopyOfAReleaseThatFoundNoHoldReleasesNoLaterOne` and `norDoesTheOnlyCopyOfAReleaseThatWasGivenUp`. `TessalyTest.allCopiesOfACallHaveOneIdAndTheNextCallAnother` and
 `aChangeIsSentAgainWithTheVersionThatItIsOffered`.

@@ -48,6 +48,7 @@ public final class Exchange {
     private static final Response AT_CAPACITY_RESPONSE = Problem.of(AT_CAPACITY).toResponse();
 
     private static final long CONFIRMATION_POLL_MS = 25;
+    private static final String REQUEST_ID = "tpay-request-id";
 
     private final Reactor reactor;
     private final Consumer<Response> respond;
@@ -146,7 +147,7 @@ public final class Exchange {
      * the request but its wait counts, so a caller who uses one id for two requests loses neither.
      */
     public long identity(String purpose) {
-        String given = request.headers().get("tpay-request-id");
+        String given = request.headers().get(REQUEST_ID);
         if (given == null) {
             return reactor.loop().random().nextLong();
         }
@@ -156,6 +157,10 @@ public final class Exchange {
                 .text(request.target().replaceFirst("\\?wait=.*", ""));
         all.bytes(request.body()).text(purpose);
         return ByteBuffer.wrap(Sha256.newDigest().digest(all.toBytes())).getLong();
+    }
+
+    public boolean hasRequestId() {
+        return request.headers().get(REQUEST_ID) != null;
     }
 
     public boolean isRead() {

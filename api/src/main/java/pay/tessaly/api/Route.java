@@ -8,30 +8,48 @@ import java.util.function.Consumer;
  *
  * @param scopes those that may make it besides the ones that {@link Scope#allows} gives its access to
  * @param traits {@link Api} refuses whatever these don't allow
+ * @param texts see {@link #judging}
  */
 public record Route(
-        String method, String path, Access access, Set<Scope> scopes, Set<Trait> traits, Consumer<Exchange> handler) {
+        String method,
+        String path,
+        Access access,
+        Set<Scope> scopes,
+        Set<Trait> traits,
+        Set<String> texts,
+        Consumer<Exchange> handler) {
     /** What an event or a line of a list costs of the {@link ReadBudget}, where an entry of the journal costs one. */
     public static final int ROWS_PER_LISTED = 5;
 
     public static final int ROWS_PER_SEARCH = 5000;
 
+    /** Among the {@link #texts}, it stands for every field. */
+    public static final String WHOLE_BODY = "*";
+
     private static final int USUAL_LIMIT = 100;
 
     public Route(String method, String path, Access access, Consumer<Exchange> handler) {
-        this(method, path, access, Set.of(), Set.of(), handler);
+        this(method, path, access, Set.of(), Set.of(), Set.of(), handler);
     }
 
     public Route alsoFor(Scope... others) {
-        return new Route(method, path, access, Set.of(others), traits, handler);
+        return new Route(method, path, access, Set.of(others), traits, texts, handler);
     }
 
     public Route that(Trait... declared) {
-        return new Route(method, path, access, scopes, Set.of(declared), handler);
+        return new Route(method, path, access, scopes, Set.of(declared), texts, handler);
+    }
+
+    /**
+     * Declares the placeholders and fields whose texts the handler judges itself: by a rule of their own, by what is saved
+     * already, or as another system's. {@link StoredTexts} refuses a card number in any other.
+     */
+    public Route judging(String... names) {
+        return new Route(method, path, access, scopes, traits, Set.of(names), handler);
     }
 
     public Route handledBy(Consumer<Exchange> other) {
-        return new Route(method, path, access, scopes, traits, other);
+        return new Route(method, path, access, scopes, traits, texts, other);
     }
 
     public boolean has(Trait trait) {

@@ -7,7 +7,7 @@ import pay.tessaly.base.FeatureLevel;
  * The version of the settings by which a caller dates an administrative change. The directory turns the change down if another
  * call has had a word on its subject since. A caller that still waits then sends it again, and one that gave up doesn't.
  */
-final class SeenVersion {
+public final class SeenVersion {
     static final String HEADER = "tpay-settings-version";
 
     private static final long NONE_YET = 0;
@@ -25,9 +25,14 @@ final class SeenVersion {
         return OptionalLong.of(Long.parseLong(given));
     }
 
+    /** Whether the caller will send its request again if it is given a version. */
+    public static boolean isAskedFor(Exchange exchange) {
+        return of(exchange).equals(OptionalLong.of(NONE_YET));
+    }
+
     /** Gives a version to a caller that has none, before any work is done for it. */
-    static void offer(Exchange exchange) {
-        if (of(exchange).equals(OptionalLong.of(NONE_YET))) {
+    public static void offer(Exchange exchange) {
+        if (isAskedFor(exchange)) {
             throw Problem.oldSettings(exchange.placement().version());
         }
     }

@@ -9,12 +9,15 @@ import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.SeenVersion;
 import pay.tessaly.api.backup.RestoreHolds;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Hold;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -29,8 +32,10 @@ public record HoldRoutes(boolean forAll) {
     private Stream<Route> routes() {
         String holds = forAll ? "/v1/payout-holds" : "/v1/sellers/{seller}/payout-holds";
         return Stream.of(
-                new Route("PUT", holds + "/{id}", Access.FINANCE, this::place).that(Trait.MOVES_NO_MONEY),
-                new Route("DELETE", holds + "/{id}", Access.FINANCE, this::release),
+                new Route("PUT", holds + "/{id}", Access.FINANCE, this::place)
+                        .judging("seller", "id", "reason")
+                        .that(Trait.MOVES_NO_MONEY),
+                new Route("DELETE", holds + "/{id}", Access.FINANCE, this::release).judging("seller", "id"),
                 new Route("GET", holds + "/{id}", Access.READ, this::read),
                 new Route("GET", holds, Access.READ, this::list));
     }
@@ -50,16 +55,26 @@ public record HoldRoutes(boolean forAll) {
     }
 
     private void release(Exchange exchange) {
+        FinanceQuery find = Subject.HOLD.of(seller(exchange), id(exchange));
+        if (SeenVersion.isAskedFor(exchange)) {
+            // An id is never used again, so a release that is sent once its hold exists can meet no later one.
+            Ledgers.ask(exchange, shard(exchange), find, _ -> SeenVersion.offer(exchange));
+            return;
+        }
         Origin origin = Origin.by(Requesters.of(exchange))
                 .readableAt(exchange.placement().featureLevel());
         var release = new FinanceCommand.ReleaseHold(seller(exchange), id(exchange), origin);
+        FinanceCommand command =
+                exchange.hasRequestId() && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)
+                        ? new FinanceCommand.ReleaseHoldOnce(release, exchange.identity("release") >>> 1)
+                        : release;
         Ledgers.screenNames(
                 exchange,
                 shard(exchange),
-                Subject.HOLD.of(release.seller(), release.id()),
+                find,
                 List.of(release.seller(), release.id()),
                 () -> RestoreHolds.requireBooked(
-                        exchange, release.seller(), release.id(), () -> write(exchange, release)));
+                        exchange, release.seller(), release.id(), () -> write(exchange, command)));
     }
 
     private void write(Exchange exchange, FinanceCommand command) {

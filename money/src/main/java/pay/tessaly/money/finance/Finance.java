@@ -65,6 +65,7 @@ public final class Finance implements Encodable {
                 remittances.remit(remit, false, nowMs, effects);
             case FinanceCommand.PlaceHold place -> holds.place(place, nowMs, effects);
             case FinanceCommand.ReleaseHold release -> holds.release(release, nowMs, level.get(), effects);
+            case FinanceCommand.ReleaseHoldOnce once -> holds.releaseOnce(once, nowMs, level.get(), effects);
             case FinanceCommand.CopyHold(Hold hold) -> holds.merge(hold);
             case FinanceCommand.StartRun(String id, Terms terms) -> runs.start(id, terms, "", nowMs, effects);
             case FinanceCommand.CancelRun(String id) -> runs.cancel(id, effects);

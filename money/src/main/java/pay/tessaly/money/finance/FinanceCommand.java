@@ -56,9 +56,21 @@ public sealed interface FinanceCommand extends Encodable {
     record PlaceHold(String seller, String id, String reason, String keyName) implements FinanceCommand {}
 
     record ReleaseHold(String seller, String id, Origin origin) implements FinanceCommand {
+        private Encoder writeTerms(Encoder out) {
+            return origin.writeIfKnown(out).text(seller).text(id);
+        }
+
         private static ReleaseHold readTerms(Decoder in) {
             Origin origin = Origin.readIfKnown(in);
             return new ReleaseHold(in.text(), in.text(), origin);
+        }
+    }
+
+    /** A release with a number that all copies of its request share. If one copy finds no hold, none does. */
+    record ReleaseHoldOnce(ReleaseHold asked, long request) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_6;
         }
     }
 
@@ -168,8 +180,9 @@ public sealed interface FinanceCommand extends Encodable {
             case RemitIfHeld(Remit asked) -> asked.writeTerms(out.number(16));
             case PlaceHold(String seller, String id, String reason, String keyName) ->
                 out.number(2).text(seller).text(id).text(reason).text(keyName);
-            case ReleaseHold(String seller, String id, Origin origin) ->
-                origin.writeIfKnown(out.number(3)).text(seller).text(id);
+            case ReleaseHold release -> release.writeTerms(out.number(3));
+            case ReleaseHoldOnce(ReleaseHold asked, long request) ->
+                asked.writeTerms(out.number(19)).number(request);
             case CopyHold(Hold hold) -> hold.write(out.number(4));
             case StartRun(String id, Terms terms) -> terms.write(out.number(5).text(id));
             case CancelRun(String id) -> out.number(6).text(id);
@@ -215,6 +228,7 @@ public sealed interface FinanceCommand extends Encodable {
             case 16 -> new RemitIfHeld(Remit.readTerms(in));
             case 17 -> new ClaimTax(Entry.read(in), HeldTax.Reading.read(in));
             case 18 -> new CountGatewayFunds(in.count());
+            case 19 -> new ReleaseHoldOnce(ReleaseHold.readTerms(in), in.number());
             case 25 -> new MoveMisplaced(in.list(Misplaced::read));
             default -> throw MalformedException.unknown("finance command", tag);
         };

@@ -21,10 +21,14 @@ public final class Holds implements Encodable {
 
     private final NavigableMap<String, Hold> active = new TreeMap<>();
     private final Filed<Hold> released;
+    /** The requests that found no hold to release. */
+    private final Filed<FinanceCommand> missed;
+
     private final Notices notices;
 
     Holds(ShardHistory history, Notices notices) {
         released = new Filed<>(history, "hold", Hold::read);
+        missed = new Filed<>(history, "missed-release", FinanceCommand::read);
         this.notices = notices;
     }
 
@@ -73,6 +77,18 @@ public final class Holds implements Encodable {
                 .about("", asked.seller())
                 .by(asked.origin().requester()));
         return change(known.with(release));
+    }
+
+    Reply releaseOnce(FinanceCommand.ReleaseHoldOnce once, long nowMs, FeatureLevel level, Effects effects) {
+        String request = Long.toString(once.request());
+        if (missed.find(request) != null) {
+            return Verdict.NOT_FOUND;
+        }
+        Reply reply = release(once.asked(), nowMs, level, effects);
+        if (reply == Verdict.NOT_FOUND) {
+            missed.add(request, once);
+        }
+        return reply;
     }
 
     private Reply change(Hold hold) {

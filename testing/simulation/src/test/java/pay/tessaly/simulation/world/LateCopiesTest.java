@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.http.Headers;
@@ -45,16 +46,34 @@ class LateCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "late-copy-undoes-later-command", withExceptions = AssertionError.class)
     void aCopyOfAReleaseThatFoundNoHoldReleasesNoLaterOne() {
         String hold = "/v1/sellers/s/payout-holds/h";
         answer(send("n0", "DELETE " + hold, "one"));
         answer(send("n0", "PUT " + hold + " {'reason':'papers'}", "two"));
         var placed = world.client().get(hold);
 
-        answer(send("n1", "DELETE " + hold, "one"));
+        assertThat(answer(send("n1", "DELETE " + hold, "one")).status()).isEqualTo(404);
 
         assertThat(world.client().get(hold)).isEqualTo(placed);
+        assertThat(json(answer(send("n1", "DELETE " + hold, "three")))
+                        .path("status")
+                        .asString())
+                .isEqualTo("released");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/sellers/s/payout-holds/h", "/v1/payout-holds/h"})
+    void norDoesTheOnlyCopyOfAReleaseThatWasGivenUp(String hold) {
+        assertThat(answer(send("n0", "DELETE " + hold, "one", "0")).status()).isEqualTo(404);
+        json(answer(send("n0", "PUT " + hold + " {'reason':'papers'}", "two")));
+
+        String offered = versionOffered(answer(send("n1", "DELETE " + hold, "late", "0")));
+
+        assertThat(world.client().get(hold).path("status").asString()).isEqualTo("active");
+        assertThat(json(answer(send("n1", "DELETE " + hold, "late", offered)))
+                        .path("status")
+                        .asString())
+                .isEqualTo("released");
     }
 
     @ParameterizedTest
