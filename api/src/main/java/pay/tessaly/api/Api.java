@@ -27,7 +27,7 @@ public final class Api {
     public Api(Node node, String adminKey, List<Route> routes) {
         this.node = node;
         this.adminKey = adminKey;
-        this.routes = List.copyOf(routes);
+        this.routes = routes.stream().map(StoredTexts::guard).toList();
         survey = new ShardSurvey(node.reactors().getFirst(), node.scatterGather());
         node.scatterGather().offer(survey);
         wakefulnesses = node.reactors().stream()

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,10 @@ public final class Target {
                 throw Problem.invalid(name, "is given more than once");
             }
         });
+    }
+
+    void forEachValue(Consumer<String> action) {
+        parameters().values().forEach(values -> values.forEach(action));
     }
 
     private Map<String, List<String>> parameters() {

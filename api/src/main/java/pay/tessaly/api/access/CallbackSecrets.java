@@ -124,7 +124,7 @@ public final class CallbackSecrets {
     }
 
     public Route route() {
-        return new Route("PUT", "/v1/gateway/webhook-secret", Route.Access.ADMIN, this::rotate);
+        return new Route("PUT", "/v1/gateway/webhook-secret", Route.Access.ADMIN, this::rotate).judging("secret");
     }
 
     /**

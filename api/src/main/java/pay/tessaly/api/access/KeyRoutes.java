@@ -42,8 +42,8 @@ public final class KeyRoutes {
     public static final List<Route> ALL = List.of(
             new Route("POST", "/v1/keys", Route.Access.ADMIN, KeyRoutes::create),
             new Route("GET", "/v1/keys", Route.Access.ADMIN, new SettingsRead(KeyRoutes::list)),
-            new Route("DELETE", "/v1/keys/{name}", Route.Access.ADMIN, KeyRoutes::revoke),
-            new Route("POST", "/v1/keys/{name}/reinstate", Route.Access.ADMIN, KeyRoutes::reinstate));
+            new Route("DELETE", "/v1/keys/{name}", Route.Access.ADMIN, KeyRoutes::revoke).judging("name"),
+            new Route("POST", "/v1/keys/{name}/reinstate", Route.Access.ADMIN, KeyRoutes::reinstate).judging("name"));
 
     private KeyRoutes() {}
 
@@ -51,7 +51,7 @@ public final class KeyRoutes {
         exchange.key().limits().requireNone("make other keys");
         Fields body = exchange.body(Set.of("name", "scope", "expires_at", "max_amount"));
         String name = body.id("name");
-        new CardCheck(exchange).newlyChecked("name", name);
+
         Scope scope = Scope.of(body.text("scope"));
         if (scope == null) {
             throw body.invalid("scope", "must be checkout, support, finance, read-only, export, metrics or admin");

@@ -50,7 +50,7 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
     public List<Route> routes() {
         return List.of(
                 new Route("GET", PATH, Route.Access.ADMIN, this::list),
-                new Route("POST", PATH, Route.Access.ADMIN, this::release));
+                new Route("POST", PATH, Route.Access.ADMIN, this::release).judging("references"));
     }
 
     private void list(Exchange exchange) {

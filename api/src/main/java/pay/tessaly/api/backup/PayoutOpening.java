@@ -46,8 +46,8 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
 
     public List<Route> routes() {
         return List.of(
-                new Route("POST", "/v1/restore/pending", Route.Access.ADMIN, this::bookPending),
-                new Route("POST", "/v1/restore/payouts", Route.Access.ADMIN, this::open));
+                new Route("POST", "/v1/restore/pending", Route.Access.ADMIN, this::bookPending).judging("references"),
+                new Route("POST", "/v1/restore/payouts", Route.Access.ADMIN, this::open).judging("old_keys"));
     }
 
     private void bookPending(Exchange exchange) {

@@ -43,9 +43,10 @@ public final class RestoreRoutes {
                 new Route("GET", "/v1/restore", Route.Access.READ, new SettingsRead(RestoreRoutes::show)),
                 new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, exchange -> promote(exchange, standby))
                         .that(Trait.SERVES_IN_STANDBY),
-                new Route("POST", "/v1/restore/gateways", Route.Access.ADMIN, RestoreRoutes::confirmGateways),
+                new Route("POST", "/v1/restore/gateways", Route.Access.ADMIN, RestoreRoutes::confirmGateways)
+                        .judging("names"),
                 new Route("POST", "/v1/restore/book", Route.Access.ADMIN, RestoreRoutes::book),
-                new Route("POST", "/v1/restore/fail", Route.Access.ADMIN, RestoreRoutes::fail),
+                new Route("POST", "/v1/restore/fail", Route.Access.ADMIN, RestoreRoutes::fail).judging("ids"),
                 new Route("POST", "/v1/restore/resume", Route.Access.ADMIN, RestoreRoutes::resume),
                 new Route("DELETE", "/v1/restore", Route.Access.ADMIN, RestoreRoutes::finish));
     }

@@ -45,7 +45,8 @@ public final class ConsoleRoutes {
                 Route.searching("/v1/recent-checkouts", lists::recent).alsoFor(Scope.SUPPORT),
                 new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false))
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
-                new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))));
+                new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))
+                        .judging("id")));
         routes.add(SettleRoute.ROUTE);
         routes.addAll(sandbox);
         routes.addAll(Assets.ROUTES);

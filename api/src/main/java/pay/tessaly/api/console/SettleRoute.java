@@ -22,7 +22,8 @@ import pay.tessaly.money.saga.OperationRef;
 
 /** Lets an operator settle a gateway call that is stuck. */
 final class SettleRoute {
-    static final Route ROUTE = new Route("POST", "/v1/stuck-calls/settle", Route.Access.ADMIN, SettleRoute::handle);
+    static final Route ROUTE = new Route("POST", "/v1/stuck-calls/settle", Route.Access.ADMIN, SettleRoute::handle)
+            .judging("reference", "gateway_operation");
 
     private static final Logger LOG = LoggerFactory.getLogger(SettleRoute.class);
     private static final Set<String> FIELDS = Set.of("reference", "attempt", "outcome", "gateway_operation");

@@ -40,9 +40,10 @@ public record WebhookRoutes(Seal seal) {
 
     public List<Route> routes() {
         return List.of(
-                new Route("PUT", WEBHOOKS + "/{id}", Route.Access.ADMIN, this::put),
-                new Route("DELETE", WEBHOOKS + "/{id}", Route.Access.ADMIN, WebhookRoutes::remove),
-                new Route("POST", WEBHOOKS + "/{id}/reinstate", Route.Access.ADMIN, WebhookRoutes::reinstate),
+                new Route("PUT", WEBHOOKS + "/{id}", Route.Access.ADMIN, this::put).judging("id", "url", "secret"),
+                new Route("DELETE", WEBHOOKS + "/{id}", Route.Access.ADMIN, WebhookRoutes::remove).judging("id"),
+                new Route("POST", WEBHOOKS + "/{id}/reinstate", Route.Access.ADMIN, WebhookRoutes::reinstate)
+                        .judging("id"),
                 new Route("GET", WEBHOOKS, Route.Access.ADMIN, new SettingsRead(WebhookRoutes::list)));
     }
 

@@ -36,7 +36,9 @@ public final class AdjustmentRoutes {
     private static final String ADJUSTMENT = "/v1/sellers/{seller}/adjustments/{id}";
 
     public static final List<Route> ALL = List.of(
-            new Route("PUT", ADJUSTMENT, Access.FINANCE, AdjustmentRoutes::post).that(Trait.CHECKS_AMOUNT),
+            new Route("PUT", ADJUSTMENT, Access.FINANCE, AdjustmentRoutes::post)
+                    .judging("seller", "id", "debit", "credit", "reason")
+                    .that(Trait.CHECKS_AMOUNT),
             new Route("GET", ADJUSTMENT, Access.READ, AdjustmentRoutes::read));
 
     private AdjustmentRoutes() {}

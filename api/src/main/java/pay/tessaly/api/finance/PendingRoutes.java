@@ -30,7 +30,9 @@ public final class PendingRoutes {
     private static final String LEG = "/v1/checkouts/{id}/legs/{seller}";
 
     public static final List<Route> ALL = List.of(
-            new Route("POST", LEG + "/release", Access.CHECKOUT, PendingRoutes::release).that(Trait.CHECKS_AMOUNT),
+            new Route("POST", LEG + "/release", Access.CHECKOUT, PendingRoutes::release)
+                    .judging("id", "seller")
+                    .that(Trait.CHECKS_AMOUNT),
             new Route("GET", LEG + "/funds", Access.READ, PendingRoutes::read).alsoFor(Scope.CHECKOUT),
             Route.listing("/v1/sellers/{seller}/pending-funds", Ledgers.MAX_LIMIT, PendingRoutes::list));
 

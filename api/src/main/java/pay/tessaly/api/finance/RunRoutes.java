@@ -38,13 +38,17 @@ public final class RunRoutes {
     private static final long MAX_EVERY_S = 366 * 86_400L;
 
     public static final List<Route> ALL = List.of(
-            new Route("PUT", RUN, Access.FINANCE, RunRoutes::start),
+            new Route("PUT", RUN, Access.FINANCE, RunRoutes::start).judging("id", "gateway"),
             new Route("GET", RUN, Access.READ, RunRoutes::read),
-            new Route("POST", RUN + "/cancel", Access.FINANCE, RunRoutes::cancel).that(Trait.MOVES_NO_MONEY),
+            new Route("POST", RUN + "/cancel", Access.FINANCE, RunRoutes::cancel)
+                    .judging("id")
+                    .that(Trait.MOVES_NO_MONEY),
             new Route("GET", "/v1/payout-runs", Access.READ, RunRoutes::list),
-            new Route("PUT", SCHEDULE, Access.FINANCE, RunRoutes::addSchedule),
+            new Route("PUT", SCHEDULE, Access.FINANCE, RunRoutes::addSchedule).judging("id", "gateway"),
             new Route("GET", SCHEDULE, Access.READ, RunRoutes::readSchedule),
-            new Route("DELETE", SCHEDULE, Access.FINANCE, RunRoutes::stopSchedule).that(Trait.MOVES_NO_MONEY),
+            new Route("DELETE", SCHEDULE, Access.FINANCE, RunRoutes::stopSchedule)
+                    .judging("id")
+                    .that(Trait.MOVES_NO_MONEY),
             new Route("GET", "/v1/payout-schedules", Access.READ, RunRoutes::listSchedules));
 
     private RunRoutes() {}

@@ -25,7 +25,9 @@ import pay.tessaly.money.finance.Remittance;
 /** Remittances of held tax. */
 public final class TaxRoutes {
     public static final List<Route> ALL = List.of(
-            new Route("PUT", "/v1/tax-remittances/{id}", Access.FINANCE, TaxRoutes::remit).that(Trait.CHECKS_AMOUNT),
+            new Route("PUT", "/v1/tax-remittances/{id}", Access.FINANCE, TaxRoutes::remit)
+                    .judging("id")
+                    .that(Trait.CHECKS_AMOUNT),
             new Route("GET", "/v1/tax-remittances/{id}", Access.READ, TaxRoutes::read),
             Route.listing("/v1/tax-remittances", Ledgers.MAX_LIMIT, TaxRoutes::list));
 

@@ -31,7 +31,8 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
 
     public List<Route> routes() {
         return List.of(
-                new Route("PUT", GATEWAY, Route.Access.ADMIN, this::put),
+                new Route("PUT", GATEWAY, Route.Access.ADMIN, this::put)
+                        .judging("name", "url", "key", "webhook_secret"),
                 new Route("GET", GATEWAY, Route.Access.ADMIN, new SettingsRead(this::show)),
                 new Route("GET", "/v1/gateways", Route.Access.ADMIN, new SettingsRead(this::list)));
     }

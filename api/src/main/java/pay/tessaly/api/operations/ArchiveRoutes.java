@@ -32,9 +32,9 @@ record ArchiveRoutes(ArchiveControl archive) {
     List<Route> routes() {
         return List.of(
                 new Route("GET", PATH, Route.Access.READ, this::show),
-                new Route("PUT", PATH, Route.Access.ADMIN, this::enable),
+                new Route("PUT", PATH, Route.Access.ADMIN, this::enable).judging("url"),
                 new Route("DELETE", PATH, Route.Access.ADMIN, this::cancel),
-                new Route("PUT", PATH + "/keep-local", Route.Access.ADMIN, this::keepLocal));
+                new Route("PUT", PATH + "/keep-local", Route.Access.ADMIN, this::keepLocal).judging("spare_url"));
     }
 
     private void enable(Exchange exchange) {

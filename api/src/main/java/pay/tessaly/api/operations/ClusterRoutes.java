@@ -60,22 +60,26 @@ public final class ClusterRoutes {
                                 "/v1/cluster/nodes/{name}/start-without",
                                 Route.Access.ADMIN,
                                 exchange -> inspector.startWithout(exchange, member(exchange)))
+                        .judging("name")
                         .that(Trait.SERVES_IN_STANDBY, Trait.NEEDS_NO_DIRECTORY),
                 new Route(
-                        "PUT",
-                        "/v1/cluster/nodes/{name}/drain",
-                        Route.Access.ADMIN,
-                        exchange -> setState(exchange, Member.State.DRAINING)),
+                                "PUT",
+                                "/v1/cluster/nodes/{name}/drain",
+                                Route.Access.ADMIN,
+                                exchange -> setState(exchange, Member.State.DRAINING))
+                        .judging("name"),
                 new Route(
-                        "DELETE",
-                        "/v1/cluster/nodes/{name}/drain",
-                        Route.Access.ADMIN,
-                        exchange -> setState(exchange, Member.State.ACTIVE)),
+                                "DELETE",
+                                "/v1/cluster/nodes/{name}/drain",
+                                Route.Access.ADMIN,
+                                exchange -> setState(exchange, Member.State.ACTIVE))
+                        .judging("name"),
                 new Route(
-                        "DELETE",
-                        "/v1/cluster/nodes/{name}",
-                        Route.Access.ADMIN,
-                        exchange -> setState(exchange, Member.State.REMOVED))));
+                                "DELETE",
+                                "/v1/cluster/nodes/{name}",
+                                Route.Access.ADMIN,
+                                exchange -> setState(exchange, Member.State.REMOVED))
+                        .judging("name")));
         return routes;
     }
 

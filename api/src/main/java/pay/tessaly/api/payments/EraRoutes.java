@@ -15,6 +15,7 @@ public final class EraRoutes {
     public static final List<Route> ALL = List.of(
             new Route("GET", "/v1/era", Route.Access.READ, EraRoutes::show).alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
             new Route("POST", "/v1/checkouts/{id}/confirm", Route.Access.CHECKOUT, EraRoutes::confirm)
+                    .judging("id")
                     .that(Route.Trait.MOVES_NO_MONEY));
 
     private EraRoutes() {}

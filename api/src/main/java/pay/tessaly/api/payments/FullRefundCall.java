@@ -46,6 +46,7 @@ public final class FullRefundCall {
     public static List<Route> routes(ResentPayments resent) {
         return List.of(
                 new Route("PUT", PATH, Route.Access.CHECKOUT, exchange -> new FullRefundCall(exchange).write(resent))
+                        .judging("checkout", "id", Route.WHOLE_BODY)
                         .alsoFor(Scope.SUPPORT)
                         .that(Trait.CHECKS_AMOUNT),
                 new Route("GET", PATH, Route.Access.READ, exchange -> new FullRefundCall(exchange).read())

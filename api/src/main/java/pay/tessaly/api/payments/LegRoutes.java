@@ -27,8 +27,11 @@ public final class LegRoutes {
     private static final Set<String> TERMS = Set.of("id", "amount", "fee", "tax");
 
     public static final List<Route> ALL = List.of(
-            new Route("POST", LEG + "/capture", Access.CHECKOUT, LegRoutes::capture).that(Trait.CHECKS_AMOUNT),
+            new Route("POST", LEG + "/capture", Access.CHECKOUT, LegRoutes::capture)
+                    .judging("id", "seller", Route.WHOLE_BODY)
+                    .that(Trait.CHECKS_AMOUNT),
             new Route("POST", LEG + "/cancel", Access.CHECKOUT, LegRoutes::cancel)
+                    .judging("id", "seller")
                     .alsoFor(Scope.SUPPORT)
                     .that(Trait.CHECKS_AMOUNT));
 

@@ -60,6 +60,7 @@ public final class PaymentRoutes {
     public static List<Route> all(ResentPayments resent) {
         return List.of(
                 new Route("PUT", CHECKOUT, Access.CHECKOUT, exchange -> submit(exchange, resent))
+                        .judging("id", Route.WHOLE_BODY)
                         .that(Trait.CHECKS_AMOUNT),
                 new Route("GET", CHECKOUT, Access.READ, PaymentRoutes::readCheckout)
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
@@ -68,6 +69,7 @@ public final class PaymentRoutes {
                                 CHECKOUT + "/cancel",
                                 Access.CHECKOUT,
                                 exchange -> signal(exchange, CheckoutCommand.Action.CANCEL))
+                        .judging("id")
                         .alsoFor(Scope.SUPPORT)
                         .that(Trait.CHECKS_AMOUNT),
                 new Route(
@@ -75,14 +77,17 @@ public final class PaymentRoutes {
                                 CHECKOUT + "/capture",
                                 Access.CHECKOUT,
                                 exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE))
+                        .judging("id")
                         .that(Trait.CHECKS_AMOUNT),
                 new Route(
                                 "POST",
                                 CHECKOUT + "/resume",
                                 Access.CHECKOUT,
                                 exchange -> tell(exchange, CheckoutCommand.Resume::new))
+                        .judging("id")
                         .that(Trait.MOVES_NO_MONEY),
                 new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent))
+                        .judging("checkout", "id", Route.WHOLE_BODY)
                         .alsoFor(Scope.SUPPORT)
                         .that(Trait.CHECKS_AMOUNT),
                 new Route(
@@ -92,6 +97,7 @@ public final class PaymentRoutes {
                                 exchange -> refund(exchange).read())
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
                 new Route("PUT", PAYOUT, Access.FINANCE, exchange -> payOut(exchange, resent))
+                        .judging("seller", "id", "gateway")
                         .that(Trait.CHECKS_AMOUNT),
                 new Route(
                         "GET", PAYOUT, Access.READ, exchange -> payout(exchange).read()));

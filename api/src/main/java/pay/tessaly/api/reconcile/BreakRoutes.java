@@ -29,6 +29,7 @@ public final class BreakRoutes {
                             BREAKS + "/{id}/resolve",
                             Route.Access.FINANCE,
                             exchange -> new BreakResolution(exchange, inPath(exchange)).run())
+                    .judging("note")
                     .that(Trait.CHECKS_AMOUNT));
 
     private static final long POSTING_POLL_MS = 50;
