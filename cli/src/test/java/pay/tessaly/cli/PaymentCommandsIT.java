@@ -152,7 +152,7 @@ class PaymentCommandsIT {
     @Test
     void legsAreCapturedAndCanceledOneByOne() throws Exception {
         tpay(0, BUY.formatted("apart", "tok_visa", "s-21:1000:100:80 --leg s-22:500 --manual"));
-        assertThat(tpay(0, "checkout capture apart --seller s-21 --amount 500"))
+        assertThat(tpay(0, "checkout capture apart --seller s-21 --capture-id p --amount 500"))
                 .containsPattern("s-21 +1000 +100 +80 +captured +500 +50 +40");
         assertThat(tpay(1, "checkout capture apart")).contains("alone");
         assertThat(tpay(2, "checkout capture apart --amount 500")).contains("--seller");
@@ -160,11 +160,19 @@ class PaymentCommandsIT {
     }
 
     @Test
-    void anUnnamedCaptureIsNotToldToBeRepeated() throws Exception {
-        tpay(0, BUY.formatted("halved", "tok_slow_capture", "s-23:1000 --manual"));
-        assertThat(tpay(3, "checkout capture halved --seller s-23 --amount 500 --wait 0"))
-                .contains("tpay checkout get halved");
-        assertThat(tpay(0, "checkout get halved --wait 90")).containsPattern("s-23 .* captured");
+    void everyCaptureThatIsSentCanBeRunAgain() throws Exception {
+        tpay(0, BUY.formatted("halved", "tok_slow_capture", "s-23:1000 --leg s-24:1000 --manual"));
+        String half = "checkout capture halved --seller s-23 --amount 500";
+        assertThat(tpay(2, half + " --wait 0")).contains("needs --capture-id");
+        assertThat(tpay(0, "checkout get halved")).containsPattern("s-23 .* pending");
+
+        List<String> captures = List.of(half + " --capture-id p", "checkout capture halved --seller s-24 --amount 501");
+        for (String capture : captures) {
+            assertThat(tpay(3, capture + " --wait 0")).contains("Run the same command");
+        }
+        for (String capture : captures) {
+            tpay(0, capture + " --wait 90");
+        }
     }
 
     @Test

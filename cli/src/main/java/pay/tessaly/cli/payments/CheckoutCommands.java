@@ -205,7 +205,8 @@ public final class CheckoutCommands extends PaymentCommand {
         @Option(
                 names = "--capture-id",
                 paramLabel = "ID",
-                description = "Such as the parcel's number. A capture under another is refused.")
+                description =
+                        "Such as the parcel's number. A capture under another is refused. Needed for half the leg or less.")
         private @Nullable String id;
     }
 
@@ -218,6 +219,7 @@ public final class CheckoutCommands extends PaymentCommand {
             @Mixin Patience patience)
             throws InterruptedException {
         if (leg != null) {
+            requireRepeatable(id, leg);
             String terms = new LegTerms(leg.amount, leg.fee, leg.tax, leg.id).toJson();
             expectLeg(
                     remote().callAndAwaitLeg(id, leg.seller, "/capture", terms, patience.afterWrite()),
@@ -226,6 +228,20 @@ public final class CheckoutCommands extends PaymentCommand {
             return;
         }
         expect(remote().callAndWait("POST", Paths.checkout(id), "/capture", "", patience.afterWrite()), "completed");
+    }
+
+    /** The cluster refuses the repeat of an unnamed capture that leaves room for another, since it may be a second parcel. */
+    private void requireRepeatable(String checkout, Shipment leg) throws InterruptedException {
+        if (leg.id == null
+                && leg.amount != null
+                && leg.amount
+                        <= legOf(remote().get(Paths.checkout(checkout)), leg.seller)
+                                        .path("amount")
+                                        .asLong(0)
+                                / 2) {
+            throw CommandFailure.misuse(
+                    "a capture of half the leg or less needs --capture-id, such as the parcel's number, so that a repeat isn't taken for a second parcel");
+        }
     }
 
     @Command(description = "Undo a checkout that hasn't completed, or drop one seller's leg.")

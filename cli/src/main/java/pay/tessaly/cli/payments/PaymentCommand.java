@@ -9,6 +9,7 @@ import pay.tessaly.client.Wait;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** What the commands for checkouts, refunds and payouts share. */
 @Command(
@@ -50,22 +51,24 @@ abstract class PaymentCommand extends RemoteCommand {
         output.object(remote().callAndWait("GET", path, "", "", patience.forRead()));
     }
 
-    /** Prints the checkout, and fails unless this seller's leg has the status that was asked for. */
-    final void expectLeg(JsonNode checkout, String seller, String wanted) {
-        output.object(checkout);
-        String status = checkout.path("legs")
+    /** A missing node if this seller has none. */
+    static JsonNode legOf(JsonNode checkout, String seller) {
+        return checkout.path("legs")
                 .valueStream()
                 .filter(leg -> leg.path(leg.has("platform") ? "platform" : "seller")
                         .asString()
                         .equals(seller))
                 .findFirst()
-                .orElseThrow()
-                .path("status")
-                .asString();
+                .orElse(MissingNode.getInstance());
+    }
+
+    /** Prints the checkout, and fails unless this seller's leg has the status that was asked for. */
+    final void expectLeg(JsonNode checkout, String seller, String wanted) {
+        output.object(checkout);
+        String status = legOf(checkout, seller).path("status").asString();
         if (status.equals("capturing")) {
             throw CommandFailure.unsettled(
-                    "the capture is saved, and still under way. Follow it with `tpay checkout get "
-                            + checkout.path("id").asString() + '`');
+                    "the capture is saved, and still under way. Run the same command to wait more");
         }
         if (!status.equals(wanted)) {
             throw new CommandFailure("the leg of " + seller + " is " + status);
