@@ -7,8 +7,12 @@ down.
 
 **Cause.** They change no setting, and were sent to the ledger once.
 
-**Fix.** The node also saves the act in the directory, and repeats that until it succeeds. It is still lost if both are
-down and the node stops before either returns.
+**Fix.** The node also saves the act in the directory, and repeats that until it succeeds.
+
+**Open** for `cluster start-without`, if the directory and the ledger are both down and the node stops before either
+returns. Refusing is no way out, since that command is what brings them back. Waiting for the record would only change the
+answer, and not the act. The node could keep the act in a file of its own until it is filed. That wasn't built.
+`AdminOutagesTest.soDoesOneWhoseNodeStopsWhileTheDirectoryIsDownToo` is expected to fail.
 
 **Cost.** One commit in the directory for each.
 

@@ -49,6 +49,7 @@ Over 21 seeds each, the longest stall is now 0.4 to 0.9 s after a restart, and 0
 Such a sync now always blocks, and that seed stalls for 1.2 s.
 
 **Limit.** The slice is fixed. One that shrank with the time of a sync would starve the history on a disk whose syncs are slow at any size. So a device that writes under about 8 MB a second can still hold the log up for half a second.
+That is **open**, and `SharedDiskTest.evenOnADeviceThatIsTenTimesSlower` is expected to fail.
 A checkpoint's image is still one sync. The run of 21 GB wasn't repeated.
 
 **Test.** `SharedDiskTest.aNodeThatIsRebuiltStopsNoPayments` and `noRestartStopsPayments`, with 21 seeds each.

@@ -11,7 +11,7 @@ import pay.tessaly.simulation.world.World;
 
 /** Three nodes write to one device, which takes their syncs in turn. It is as much slower than a real one as their histories are shorter. */
 final class SharedDisk {
-    private static final long BYTES_PER_MS = 1000;
+    private static final long USUAL_BYTES_PER_MS = 1000;
     private static final int LARGE_ORDERS = 600;
     private static final int LEGS = 50;
 
@@ -20,12 +20,18 @@ final class SharedDisk {
 
     private final Timeline time;
     private final World world;
+    private final long bytesPerMs;
     private long deviceFreeUs;
     private long lastAcceptedMs;
     private long longestStallMs;
     private int checkouts;
 
     SharedDisk(long seed) {
+        this(seed, USUAL_BYTES_PER_MS);
+    }
+
+    SharedDisk(long seed, long bytesPerMs) {
+        this.bytesPerMs = bytesPerMs;
         time = new Timeline(seed, null);
         world = new World(
                 time, Shape.small(time).withNodes(3, 0).withShards(6, 6).withLogSegmentBytes(1 << 20));
@@ -60,7 +66,7 @@ final class SharedDisk {
     }
 
     private long queue(long bytes) {
-        deviceFreeUs = Math.max(deviceFreeUs, time.nowUs()) + bytes * 1000 / BYTES_PER_MS;
+        deviceFreeUs = Math.max(deviceFreeUs, time.nowUs()) + bytes * 1000 / bytesPerMs;
         return bytes < BULK_BYTES ? 0 : deviceFreeUs - time.nowUs();
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedDiskTest {
     /** As long as a killed leader may cost. */
@@ -41,5 +42,11 @@ class SharedDiskTest {
         assertThat(LongStream.rangeClosed(1, SEEDS)
                         .noneMatch(seed -> new SharedDisk(seed).longestStallMs(true) >= MAX_STALL_MS))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "rebuild-stalls-payments", withExceptions = AssertionError.class)
+    void evenOnADeviceThatIsTenTimesSlower() {
+        assertThat(new SharedDisk(1, 100).longestStallMs(true)).isLessThan(MAX_STALL_MS);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
@@ -64,6 +65,24 @@ class AdminOutagesTest {
                         .body()
                         .findValuesAsString("type"))
                 .isEqualTo(done);
+    }
+
+    @Test
+    @ExpectedToFail(value = "audit-log-misses-admin-acts", withExceptions = AssertionError.class)
+    void soDoesOneWhoseNodeStopsWhileTheDirectoryIsDownToo() {
+        Machine up = api.world.machines().getFirst();
+        Machine dead = api.world.machines().getLast();
+        api.world.machines().stream().filter(each -> each != up).forEach(Machine::kill);
+        api.time.passMs(5000);
+        int status = api.call(up, "POST /v1/cluster/nodes/" + dead.name() + "/start-without")
+                .status();
+
+        up.kill();
+        api.world.machines().forEach(Machine::start);
+        api.time.passMs(20_000);
+
+        assertThat(api.takes(up, "GET /v1/audit").body().findValuesAsString("type"))
+                .isEqualTo(status == 200 ? List.of("node.left_out") : List.of());
     }
 
     @Test
