@@ -43,8 +43,12 @@ class NamesakeIT {
             cluster.node(3).process().pause();
             try (Tpay replacement = namesake(cluster, port)) {
                 var api = new AdminClient(URI.create("http://127.0.0.1:" + port), cluster.secrets.adminKey());
-                SmallCluster.await(
-                        "the replacement is ready", () -> api.get("/readyz").isOk());
+                eventually(() -> {
+                    AdminClient.Answer ready = api.get("/readyz");
+                    assertThat(ready.isOk())
+                            .as("the replacement is ready: %s%n%s", ready.text(), Files.readString(replacement.log()))
+                            .isTrue();
+                });
                 cluster.node(3).process().resume();
 
                 eventually(() -> assertThat(cluster.processes.crashes())

@@ -26,6 +26,7 @@ final class Heartbeats {
     private final LeaseRenewal renewal;
     private final Supplier<List<Sighting>> sightings;
     private final Tenure tenure;
+    private long startedMs = Long.MAX_VALUE;
     private long leadersDigest;
     private List<Integer> leaders = List.of();
     private boolean waiting;
@@ -73,6 +74,7 @@ final class Heartbeats {
                     mayJoin,
                     sightings.get());
             long askedMs = reactor.loop().nowMs();
+            startedMs = Math.min(startedMs, askedMs);
             reactor.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> onAnswer(answer, askedMs));
         }
         reactor.loop().schedule(periodMs(reactor.view().placement()), this::start);
@@ -88,6 +90,16 @@ final class Heartbeats {
         reactor.view().report(replicaIds);
     }
 
+    /**
+     * The directory knows a claimant only by its address, and takes a holder for alive for some time after its last word. So an early
+     * refusal may be meant for an earlier process here, beside a holder that has stopped since.
+     */
+    private void yieldName(long askedMs) {
+        if (askedMs - startedMs > 2 * Roster.silentMs(reactor.view().placement())) {
+            throw Dismissal.ofNamesake(self.name());
+        }
+    }
+
     private void onAnswer(Answer answer, long askedMs) {
         waiting = false;
         answered = answer instanceof Answer.Ok;
@@ -98,7 +110,10 @@ final class Heartbeats {
                 case HeartbeatAnswer.Leading(long digest, List<Integer> replicaIds) -> learn(digest, replicaIds);
                 // One heartbeat is out at a time, so this node still has the list whose digest it sent.
                 case HeartbeatAnswer.NewLeaders news -> learn(news.digest(), news.applyTo(leaders));
-                case HeartbeatAnswer.NameTaken() -> throw Dismissal.ofNamesake(self.name());
+                case HeartbeatAnswer.NameTaken() -> {
+                    yieldName(askedMs);
+                    return;
+                }
             }
             long version = body.remaining() == 0 ? 0 : body.number();
             tenure.onDirectory(version);

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.simulation.fault.FalseDeath;
@@ -68,6 +69,24 @@ class NamesakeTest {
         heal.run();
 
         assertThat(time.passUntil(world::isReady, 30_000)).as("%s", world).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n0", "n1", "n2"})
+    void aReplacementThatWasTurnedAwayGetsInAsSoonAsTheOldNodeHasStopped(String name) {
+        world.found();
+        time.passMs(10_000);
+        Machine old = world.machine(name);
+        Machine fresh = world.addNamesake(old, false);
+        fresh.start();
+        assertThat(time.passUntil(fresh::wasDismissed, 20_000)).isTrue();
+
+        world.leaveNameTo(fresh, old);
+        fresh.start();
+        time.passMs(20_000);
+
+        assertThat(fresh.wasDismissed()).isFalse();
+        assertThat(fresh.node().whyNotReady()).isEmpty();
     }
 
     @Test
