@@ -23,6 +23,6 @@ Entries are still dated by the wrong clocks, and open checkouts and challenges t
 
 **What has no fix.** If the gateway's clock errs with the nodes', or a new or restored cluster hears no `Date`, every source agrees. No rule can tell that from right clocks.
 
-**Cost.** After a stop of all nodes for over five minutes, payments wait for a gateway. If no adapter sends `Date`, expiries and releases wait for `confirm-time`, and after a stop of over four days so do payments. If nobody confirms the time for four days, a node that restarts waits too.
+**Cost.** After a stop of all nodes for over five minutes, payments wait for a gateway. If no adapter sends `Date`, expiries and releases wait for `confirm-time`, and after a stop of over four days so do payments. [Days of running](undated-stop-stops-later-restarts.md) on a guess count as part of that stop.
 
 **Test.** `UnwitnessedTimeTest`, `UndatedStopTest`, and `ClusterClockTest.aStartFarFromTheLastRunWaitsForAWitness` and `aFirstStartWaitsWhileTheClocksAreAheadOfTheService`. `clocksADayAheadAreNotBelievedBesideAServiceWithNoDate` is expected to fail.

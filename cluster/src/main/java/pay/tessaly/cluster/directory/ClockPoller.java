@@ -49,7 +49,8 @@ final class ClockPoller {
                                 pong.systemMs() - readMs,
                                 checked,
                                 guesses,
-                                pong.health().fails(HealthReport.TIME_CHECK)),
+                                pong.health().fails(HealthReport.TIME_CHECK),
+                                pong.health().fails(ClusterClock.CHECK)),
                         pong.askedMs(),
                         loop.nowMs()));
         if (!clock.isConfirmed()) {

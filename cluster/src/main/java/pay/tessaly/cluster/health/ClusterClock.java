@@ -56,8 +56,14 @@ public final class ClusterClock {
      *
      * @param guesses whether it has given up waiting for a majority
      * @param isUndated whether it goes by the clocks for want of a witness
+     * @param hasStepped whether its system's clock has left the time that it goes by
      */
-    public record Reading(long systemOffsetMs, OptionalLong checkedOffsetMs, boolean guesses, boolean isUndated) {}
+    public record Reading(
+            long systemOffsetMs,
+            OptionalLong checkedOffsetMs,
+            boolean guesses,
+            boolean isUndated,
+            boolean hasStepped) {}
 
     /**
      * The peers that have answered lately.
@@ -79,6 +85,12 @@ public final class ClusterClock {
             return Stream.concat(Stream.of(own), peers.stream().map(Reading::systemOffsetMs))
                     .sorted()
                     .toList();
+        }
+
+        /** Whether a peer that is running goes by this time for want of a witness. */
+        private boolean runsUndatedAt(long offsetMs) {
+            return peers.stream()
+                    .anyMatch(peer -> peer.isUndated && !peer.hasStepped && agree(peer.systemOffsetMs, offsetMs));
         }
 
         private boolean isComplete() {
@@ -166,6 +178,13 @@ public final class ClusterClock {
         return system.wallMs();
     }
 
+    /** A starting peer may take an undated node's clock over, so the check of that clock must be as fresh as the reading. */
+    public void beforeReading() {
+        if (isUndated()) {
+            report(systemOffsetMs());
+        }
+    }
+
     public void compare(Poll poll) {
         long own = systemOffsetMs();
         if (isConfirmed()) {
@@ -238,23 +257,23 @@ public final class ClusterClock {
         if (!checked.isEmpty()) {
             adopt(median(checked), own);
         } else if (poll.silent == 0 && allAgree(clocks, own)) {
-            startAt(own, waitedMs, true, time -> settle(time, own, poll));
+            startAt(own, poll, waitedMs, true, time -> settle(time, own, poll));
         } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
-            startAt(most.getAsLong(), waitedMs, true, time -> settle(time, own, poll));
+            startAt(most.getAsLong(), poll, waitedMs, true, time -> settle(time, own, poll));
         } else if (poll.isComplete() || waitedMs >= patienceMs(poll)) {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
-            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), waitedMs, false, this::guess);
+            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), poll, waitedMs, false, this::guess);
         }
         inDoubt = !isConfirmed() && !isUndated() && waitedMs >= LISTEN_MS;
     }
 
     /** Every time that a starting node takes from clocks, and not from a running peer, passes the witnesses here. */
-    private void startAt(long agreed, long waitedMs, boolean isOfMajority, LongConsumer take) {
+    private void startAt(long agreed, Poll poll, long waitedMs, boolean isOfMajority, LongConsumer take) {
         if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
             return;
         }
         if (witnesses.leaveOpen(agreed)) {
-            if (isOfMajority && witnesses.isShortUndatedStop(agreed)) {
+            if (isOfMajority && (witnesses.isShortUndatedStop(agreed) || poll.runsUndatedAt(agreed))) {
                 goOnUndated(agreed);
             } else {
                 awaitWitness();

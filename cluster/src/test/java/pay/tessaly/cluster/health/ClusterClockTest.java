@@ -28,11 +28,11 @@ class ClusterClockTest {
     }
 
     private static Reading starting(long errorMs) {
-        return new Reading(errorMs, OptionalLong.empty(), false, false);
+        return new Reading(errorMs, OptionalLong.empty(), false, false, false);
     }
 
     private static Reading running(long errorMs) {
-        return new Reading(errorMs, OptionalLong.of(0), false, false);
+        return new Reading(errorMs, OptionalLong.of(0), false, false, false);
     }
 
     /** In a cluster so small that every peer is asked. */
@@ -251,11 +251,11 @@ class ClusterClockTest {
     @Test
     void aMachineThatWasSuspendedCatchesUpAtOnce() {
         errorAfter(2, running(0), running(0));
-        Reading later = new Reading(MONTH_MS, OptionalLong.of(MONTH_MS), false, false);
+        Reading later = new Reading(MONTH_MS, OptionalLong.of(MONTH_MS), false, false, false);
         assertThat(errorAfter(2, later, later)).isEqualTo(MONTH_MS);
 
         system.setWallErrorMs(2 * MONTH_MS);
-        assertThat(errorAfter(2, new Reading(2 * MONTH_MS, OptionalLong.of(2 * MONTH_MS), false, false)))
+        assertThat(errorAfter(2, new Reading(2 * MONTH_MS, OptionalLong.of(2 * MONTH_MS), false, false, false)))
                 .as("beside a dead node")
                 .isEqualTo(2 * MONTH_MS);
     }
@@ -284,7 +284,7 @@ class ClusterClockTest {
 
     @Test
     void aPeerThatGuessesShortensTheWaitAndVouchesForNothing() {
-        Reading guessing = new Reading(MONTH_MS, OptionalLong.empty(), true, false);
+        Reading guessing = new Reading(MONTH_MS, OptionalLong.empty(), true, false, false);
         errorAfter(4, guessing);
         system.pass(3000);
         errorAfter(4, guessing);

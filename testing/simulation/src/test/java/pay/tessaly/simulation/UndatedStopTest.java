@@ -54,6 +54,29 @@ class UndatedStopTest {
         assertThat(state()).isEqualTo("compensated 100");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatRestartsDaysLaterRejoinsUnlessTheClocksHaveJumpedAgain(boolean haveJumped) {
+        world.found();
+        time.passMs(10_000);
+        world.gateway().setDateErrorMs(UNREADABLE_DATE_MS);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(machine -> machine.setWallErrorMs(4 * DAY_MS - 120_000));
+        world.machines().forEach(Machine::start);
+        time.passMs(180_000);
+        assertThat(world.isReady()).isTrue();
+
+        Machine one = world.machine("n0");
+        one.kill();
+        if (haveJumped) {
+            world.machines().forEach(machine -> machine.setWallErrorMs(400 * DAY_MS));
+        }
+        one.start();
+        time.passMs(30_000);
+
+        assertThat(one.node().whyNotReady().isEmpty()).isEqualTo(!haveJumped);
+    }
+
     private String state() {
         return world.client().get("/v1/checkouts/hold").path("status").asString()
                 + ' '
