@@ -29,7 +29,7 @@ Refusing in both would make each power cut need an operator, and every checkout 
 
 Two narrower fixes were weighed and not built. A file's birth time would show a copy made with `cp`, but no snapshot, and would stop a cluster whose folders were only moved. A search at the gateway before each 404 would find a lost hold, but no other write.
 
-**What is left.** A shard in doubt goes on with its open payments and its webhooks. One that was open in the copies can so end otherwise than it had, as by its timeout.
+Two more gaps were found by reading: [open payments](old-copies-finish-open-payments.md) and [a retired gateway](retired-feed-is-skipped-after-a-restart.md).
 
 **Cost.** After most of a shard's nodes restart, requests wait up to 2.5 s longer. While any gateway's feed is down after that, the shard serves nobody. A row that another program makes under the cluster's references, just then, stops refunds and payouts until an operator accepts it.
 

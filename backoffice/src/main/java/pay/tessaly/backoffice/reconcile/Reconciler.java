@@ -305,8 +305,7 @@ final class Reconciler implements Duty {
                     && afterSeq == cursor.fetchedSeq) {
                 cursor.problem = slice.problem();
                 matching.take(cursor, slice, askedMs, nowMs);
-                if (!cursor.problem.isEmpty() && roster().isRetired(cursor.gateway)) {
-                    // Its provider may have closed the account, and that must not stop the books for good.
+                if (!cursor.problem.isEmpty() && mayGoWithout(cursor.gateway)) {
                     cursor.completeMs = Math.max(cursor.completeMs, askedMs);
                 }
                 rollback.onTaken(matching.cursors());
@@ -321,6 +320,14 @@ final class Reconciler implements Duty {
         } else {
             take.accept(cached);
         }
+    }
+
+    /**
+     * A retired gateway's provider may have closed the account, and that must not stop the books for good. But its feed may be the only
+     * one to show a loss, so a shard in doubt needs an operator's word for that.
+     */
+    private boolean mayGoWithout(int gateway) {
+        return leader.continuity().isAssured() ? roster().isRetired(gateway) : roster().isClosed(gateway);
     }
 
     private boolean isKnown(int gateway) {

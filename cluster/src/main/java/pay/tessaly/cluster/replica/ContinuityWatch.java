@@ -193,7 +193,8 @@ final class ContinuityWatch implements Continuity {
                             + ". So most of its replicas run on old copies of their data folders."
                             + " Most requests are refused. Stop the nodes, and put the newest folders back"
                     : "refuses all requests: most of its replicas have started together, and it can't compare"
-                            + " their data folders with each gateway's settlement feed. Mend the feed";
+                            + " their data folders with each gateway's settlement feed. Mend the feed, or close its"
+                            + " gateway if that is retired";
             consent.offer(
                     shard.id(),
                     log.applied(),

@@ -27,6 +27,11 @@ public interface Leader {
 
     Continuity continuity();
 
+    /** Whether the open work under this id can have gone no other way in writes that the shard has lost. */
+    default boolean mayFinish(String id) {
+        return continuity().isAssured() || continuity().mayRepeat(id);
+    }
+
     /** How long the oldest command that isn't committed has waited. */
     long backlogMs();
 

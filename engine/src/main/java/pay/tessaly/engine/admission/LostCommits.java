@@ -1,6 +1,7 @@
 package pay.tessaly.engine.admission;
 
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -18,6 +19,12 @@ public final class LostCommits {
     public static @Nullable Answer refusalUnlessWhole(Leader leader) {
         Continuity continuity = leader.continuity();
         return continuity.isBroken() ? PROVED : continuity.isAssured() ? null : POSSIBLE;
+    }
+
+    /** Whether the gateway calls and timeouts under this id must wait. Below V0_6, only a proved loss stops them. */
+    public static boolean holdUp(Leader leader, FeatureLevel level, String id) {
+        return !leader.mayFinish(id)
+                && (level.atLeast(FeatureLevel.V0_6) || leader.continuity().isBroken());
     }
 
     /** For payouts and denials, which wait at any level. */

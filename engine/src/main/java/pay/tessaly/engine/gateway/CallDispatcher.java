@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.admission.LostCommits;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -86,7 +87,7 @@ public final class CallDispatcher {
             Function<String, @Nullable Saga> sagas,
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
-        leaseWaiters = new LeaseWaiters(leader, call -> call.scheduler.enqueue(call));
+        leaseWaiters = new LeaseWaiters(leader, this::isInDoubt, call -> call.scheduler.enqueue(call));
         gate = new CallGate(leader.gate());
         switchWitness = new SwitchWitness(
                 leader,
@@ -432,9 +433,14 @@ public final class CallDispatcher {
 
     /** The same, for this call alone. */
     boolean mayMake(InFlightCall call) {
-        return leader.holdsLease()
-                || (leader.holdsLeaseForNewWork()
-                        && ownCheckouts.contains(call.ref().owner()));
+        return !isInDoubt(call)
+                && (leader.holdsLease()
+                        || (leader.holdsLeaseForNewWork()
+                                && ownCheckouts.contains(call.ref().owner())));
+    }
+
+    private boolean isInDoubt(InFlightCall call) {
+        return LostCommits.holdUp(leader, level(), call.ref().owner());
     }
 
     LongProofs longProofs() {

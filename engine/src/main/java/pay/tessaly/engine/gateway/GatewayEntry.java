@@ -37,7 +37,7 @@ public record GatewayEntry(
         DRAINING,
         /** It gets no refund or payout either. */
         RETIRED,
-        /** It is retired, and its account is gone. So a restore doesn't wait to search it. */
+        /** It is retired, and its account is gone. So neither a restore nor a restart waits for it. */
         CLOSED
     }
 

@@ -2,21 +2,24 @@ package pay.tessaly.engine.gateway;
 
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import pay.tessaly.cluster.statemachine.Leader;
 
 /**
- * Keeps a leader's calls while it has no lease, at the cost of one timer. The lease is most often missing because the reactor is
+ * Keeps a leader's calls while it has no lease or may have lost commits, at the cost of one timer. The lease is most often missing because the reactor is
  * behind, and thousands of calls that each looked for it again and again would keep it so.
  */
 final class LeaseWaiters {
     private static final long LOOK_EVERY_MS = 25;
 
     private final Leader leader;
+    private final Predicate<InFlightCall> isInDoubt;
     private final Consumer<InFlightCall> release;
     private final ArrayDeque<InFlightCall> waiting = new ArrayDeque<>();
     private boolean looking;
 
-    LeaseWaiters(Leader leader, Consumer<InFlightCall> release) {
+    LeaseWaiters(Leader leader, Predicate<InFlightCall> isInDoubt, Consumer<InFlightCall> release) {
+        this.isInDoubt = isInDoubt;
         this.leader = leader;
         this.release = release;
     }
@@ -31,7 +34,12 @@ final class LeaseWaiters {
 
     private void look() {
         for (int left = waiting.size(); left > 0 && leader.holdsLease(); left--) {
-            release.accept(waiting.remove());
+            InFlightCall call = waiting.remove();
+            if (isInDoubt.test(call)) {
+                waiting.add(call);
+            } else {
+                release.accept(call);
+            }
         }
         looking = !waiting.isEmpty();
         if (looking) {

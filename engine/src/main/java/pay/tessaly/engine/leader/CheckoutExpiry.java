@@ -13,6 +13,7 @@ import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.BackgroundPace;
+import pay.tessaly.engine.admission.LostCommits;
 import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.ShoppersByGateway;
 import pay.tessaly.money.checkout.Challenge;
@@ -84,7 +85,8 @@ final class CheckoutExpiry {
         this.leader = leader;
         this.orchestrator = orchestrator;
         this.shoppers = shoppers;
-        this.mustWait = mustWait.or(id -> health.fails(HealthReport.TIME_CHECK) && isHold(id));
+        this.mustWait = mustWait.or(id -> health.fails(HealthReport.TIME_CHECK) && isHold(id))
+                .or(id -> LostCommits.holdUp(leader, orchestrator.level(), id));
         this.takeSpareCalls = takeSpareCalls;
         pace = new BackgroundPace(loop, leader);
     }

@@ -21,8 +21,8 @@ import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
 
 /**
- * Keeps a shard that may have lost commits from showing its state, and from taking a caller's work. What finishes its open work passes,
- * and so does what settles the doubt. Anything that isn't named here is refused.
+ * Keeps a shard that may have lost commits from showing its state, and from taking a caller's work. What a gateway or another shard
+ * reports passes, and so does what settles the doubt. Anything that isn't named here is refused.
  */
 final class LossScreen {
     private static final int MAX_BEGUN = 100_000;

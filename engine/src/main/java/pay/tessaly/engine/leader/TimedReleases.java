@@ -4,6 +4,7 @@ import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
+import pay.tessaly.engine.admission.LostCommits;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -41,6 +42,7 @@ final class TimedReleases {
         stepping = pending.nextDueMs() <= reactor.loop().wallMs()
                 && leader.holdsLease()
                 && !isStandingBy()
+                && LostCommits.refusalIfPossible(leader) == null
                 && !reactor.view().health().fails(HealthReport.TIME_CHECK)
                 && pace.takeStep();
         if (stepping) {

@@ -86,6 +86,11 @@ class GatewaySchedulerTest {
         }
 
         @Override
+        public boolean mayFinish(String id) {
+            return true;
+        }
+
+        @Override
         public Continuity continuity() {
             throw new UnsupportedOperationException();
         }

@@ -3,16 +3,23 @@ package pay.tessaly.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.simulation.fault.Probe;
+import pay.tessaly.simulation.world.InjectedBug;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -52,6 +59,37 @@ class FailingStateMachineTest {
         assertThat(world.machines()).anyMatch(machine -> machine.leads(FAILING_SHARD));
     }
 
+    /** Its replicas see the same exception as in the last test. */
+    @Test
+    void butNotWithoutACommandThatAnEarlierRunHasConfirmed() {
+        String sale = "/v1/checkouts/" + idsOn(0, "sale").findFirst().orElseThrow();
+        world.client().await("PUT", sale + "?wait=9&until=authorized", RolledBackTest.HOLD);
+        world.machines().forEach(Machine::cutPower);
+        for (Machine machine : world.machines()) {
+            machine.wrapStateMachines(factory -> (reactor, shard, history) -> {
+                StateMachine real = factory.create(reactor, shard, history);
+                return shard.id() == FAILING_SHARD ? misreading(real, "sale") : real;
+            });
+            machine.start();
+        }
+
+        assertThat(RolledBackTest.statusesOf(world, "GET", sale, "")).containsExactly(503);
+        assertThat(world.machines()).anyMatch(FailingStateMachineTest::hasHalted);
+    }
+
+    private static StateMachine misreading(StateMachine real, String text) {
+        return (StateMachine) Proxy.newProxyInstance(
+                StateMachine.class.getClassLoader(), new Class<?>[] {StateMachine.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("apply")) {
+                        Encodable command = ((Decoder) arguments[0]).fork()::copyRest;
+                        if (new String(command.toBytes(), StandardCharsets.ISO_8859_1).contains(text)) {
+                            throw new InjectedBug();
+                        }
+                    }
+                    return method.invoke(real, arguments);
+                });
+    }
+
     @Test
     void anExceptionInLoadHaltsItsReplica() {
         Machine hurt = world.machine("n0");
@@ -82,10 +120,14 @@ class FailingStateMachineTest {
         time.passMs(10_000);
     }
 
-    private void sellOnTheOtherShard(String prefix, int checkouts) {
-        IntStream.iterate(0, number -> number + 1)
+    private static Stream<String> idsOn(int range, String prefix) {
+        return IntStream.iterate(0, number -> number + 1)
                 .mapToObj(number -> prefix + number)
-                .filter(id -> HashRange.of(id, 2) == 1)
+                .filter(id -> HashRange.of(id, 2) == range);
+    }
+
+    private void sellOnTheOtherShard(String prefix, int checkouts) {
+        idsOn(1, prefix)
                 .limit(checkouts)
                 .forEach(id -> assertThat(world.client()
                                 .await("PUT", "/v1/checkouts/" + id + "?wait=9", Probe.CHECKOUT)

@@ -2,6 +2,7 @@ package pay.tessaly.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,6 +18,7 @@ import pay.tessaly.base.HashRange;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Message;
+import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.fault.FalseDeath;
@@ -204,6 +206,54 @@ class RolledBackTest {
         assertThat(lost)
                 .allSatisfy(
                         sale -> assertThat(statusesOf(world, "GET", sale, "")).containsExactly(503));
+    }
+
+    @Test
+    void aPayoutThatWasOpenInTheCopiesIsNotMadeBesideItsReplacement() {
+        world.gateway().showClosing();
+        copyAfterASale();
+        world.gateway().intercept(request -> request.target().equals("/v1/payouts") ? Response.NO_ANSWER : null);
+        world.client().await("PUT", PAYOUTS + "first", PAYOUT);
+        time.passMs(3000);
+        List<MemoryDisk> old = copy();
+        String word = "{\"reference\": \"%s:p:probe:first:1\", \"outcome\": \"failed\"}"
+                .formatted(world.placement().orElseThrow().clusterName());
+        world.client().await("POST", "/v1/stuck-calls/settle", word);
+        time.passMs(60_000);
+        world.gateway().intercept(_ -> null);
+        assertThat(world.client()
+                        .await("PUT", PAYOUTS + "second?wait=9", PAYOUT)
+                        .text("status"))
+                .isEqualTo("paid");
+
+        assertThat(callsAfterRestartOn(old)).isEmpty();
+    }
+
+    @Test
+    void norDoesAHoldExpireThatHasBeenCaptured() {
+        copyAfterASale();
+        world.client().await("PUT", SALE + "?wait=9&until=authorized", HOLD);
+        time.passMs(3000);
+        List<MemoryDisk> old = copy();
+        world.client().await("POST", SALE + "/capture?wait=9", "");
+        long weekMs = 7 * 86_400_000L;
+        world.gateway().setDateErrorMs(weekMs);
+        world.machines().forEach(each -> each.setWallErrorMs(weekMs));
+
+        assertThat(callsAfterRestartOn(old)).isEmpty();
+        assertThat(world.client().get("/v1/cluster").toString()).contains("lack payments that a gateway has settled");
+    }
+
+    private List<String> callsAfterRestartOn(List<MemoryDisk> old) {
+        List<String> calls = new ArrayList<>();
+        world.gateway().onCall((_, request) -> {
+            if (request.method().equals("POST") && !request.target().equals(HttpGateway.CLOSE_PATH)) {
+                calls.add(request.target());
+            }
+        });
+        restartOn(old);
+        time.passMs(90_000);
+        return calls;
     }
 
     @Test
