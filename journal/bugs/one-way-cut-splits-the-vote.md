@@ -19,6 +19,8 @@ With syncs of 1.2 s, that word left a shard without a lease for 12 s in 2 seeds 
 
 We first suspected that the library reported no change of role when it lost its leader. It does.
 
+Seed 7300026 of `failover`, whose write took 798 ms, had the same cause. On its build it passed once a rival counted as behind only without a leader.
+
 **Cost.** If the better candidate dies just after a split vote, the election takes 500 ms longer.
 
 **Test.** `OneWayCutTest`.

@@ -70,6 +70,7 @@ final class RateController {
 
     // The sample starts in the round after a refusal, when the gateway's allowance for bursts is spent.
     private boolean isSampling;
+    private boolean wasOfMost;
     private long sampleMs;
     private double allowed;
     private double taken;
@@ -119,7 +120,10 @@ final class RateController {
             shareBeforeRetest = amongStrays > 0 ? strays / amongStrays : shareBeforeRetest;
             amongStrays = strays = 0;
         }
-        if (isSampling && showsCut) {
+        // What an owner sent while it was cut off says nothing of the pace of all.
+        boolean isStale = round.isOfMost && !wasOfMost && sampleMs >= SAMPLE_MS;
+        wasOfMost = round.isOfMost;
+        if (isSampling && showsCut && !isStale) {
             sample(round);
         } else {
             isSampling = round.refused > 0 || perS <= lastTakenPerS;

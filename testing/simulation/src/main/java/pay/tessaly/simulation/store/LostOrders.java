@@ -97,6 +97,8 @@ public final class LostOrders implements Scenario {
             order(each, "tok");
         }
         time.passMs(500);
+        // The refused captures may have slowed the last authorizations down.
+        time.passUntil(() -> holds.size() >= ORDERS, 10_000);
         loseAllWithTheirUploads(world);
         world.store().objects().clear();
         world.store().objects().putAll(copy);
