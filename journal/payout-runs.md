@@ -20,7 +20,8 @@ that listed balances and sent 600,000 requests would pay stale amounts, and woul
 My first guess for the window was 2,000 pending payouts a shard, which assumed a gateway of 100 to 200 ms. The sale's
 gateway takes 450 ms at the median, and the measured run kept 11,000 to 13,000 pending at 25,000 a second. The limits are
 now for the cluster (25,000 a second, 24,000 pending), so they don't change with the number of shards. All 599,994
-payouts had started after about 25 s. The other 11 s were the wait for the last few dozen slow calls.
+payouts had started after about 25 s. The other 11 s were the wait for the last few dozen slow calls. Since 0.6 the 24,000 leave out
+[payouts that are with the bank](bugs/slow-bank-stops-a-run.md).
 
 Stopping when the shard is "full" is not enough to yield. That is the point at which checkouts are refused, so the run
 would hold the system exactly there. It slows as soon as any call waits for the gateway's rate limit, or a commit takes a

@@ -27,9 +27,6 @@ Models found these by reading, or saw them once. None has a test.
 - `init --archive` may confirm payments before the archive is on.
 - With the store down for only the directory's leader, a trailing archive fell 22 s behind while payments were accepted. A failing second store may do the same.
 - A late copy of an upload may put an older head over a newer one.
-- After a restore, an order that is repeated between an early `recover --finish` and `open-payouts` may adopt a voided hold.
-- A run that is made again may count a payout from before 0.5 that has its id.
 - After a restart, a retired gateway's feed may be skipped because its identity isn't proved yet.
 - A gateway that took only two captures a second was given 200 at once, and 89 were late.
-- `check-gateway` doesn't check `GET /v1/holds`.
 - On a build from just after 40d8aa5d, four of 4,138 fresh seeds failed: `failover` 7300026, `lost-owner` 7300004, `lost-orders` 7300025 and `nodes-1000` 7300000. None was about money.

@@ -1,6 +1,6 @@
 # lost-first-call-stops-the-cluster
 
-**Found by** a model-run test of [the refusals after a restart](all-old-disks-deny-sales.md), which caused it. **Fixed.**
+**Found by** a model-run test of [the refusals after a restart](all-old-disks-deny-sales.md), which caused it. **The cluster no longer stops, but that one payout can.**
 
 **How it showed.** The first call to a new gateway was lost, and all nodes restarted. Every request then got 503, though all feeds were healthy.
 
@@ -10,4 +10,8 @@
 
 **Cost.** Old disks beside another, empty account at that address can go unnoticed.
 
-**Test.** `UnusedGatewayTest.aLostFirstCallThereStopsNoOtherGateway`.
+**Open.** If the lost call is a payout, it stays pending until an operator confirms the account. Take two histories with the same address and key. In one the request was lost. In the other it was paid,
+its answer was lost, and the address now leads to an unused account. Both show an empty feed and an empty search, and closing the key shows nothing in either. Sending again pays twice in the second, and failing the payout lets it be paid again.
+So the wait is the only right answer in both. Going on was the build before [that check](wrong-account-passes-identity.md), which `GatewayIdentityTest` fails.
+
+**Test.** `UnusedGatewayTest.aLostFirstCallThereStopsNoOtherGateway`. `OtherAccountTest.andEndsInTime` is expected to fail.

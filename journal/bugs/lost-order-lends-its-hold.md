@@ -39,4 +39,6 @@ Release 0.6 took the table's last option too, so [a complete archive loses no su
 **What is left.** A lossy restore loses an order that began before 0.5, and a client sends its id again with the same total and another card. `UntracedTest.norByOneThatIsSentAgainWithAnotherCard` is expected to fail.
 
 A build refused every hold without terms. In the regression script `restore-refuses-old-numeric-ids`, an honest repeat of a confirmed and charged order then got 409, and its seller was never credited. That is worse.
-Left to try: replay the authorization under its old key, which the gateway rejects for another card. That needs each old release's exact request, and works only while the key lives.
+
+Another build replayed the authorization under its old key, which the gateway rejects for another card. The open test passed. But once the gateway had dropped that key, the replay reserved the money on the second card too, before the resume, and the order was still taken.
+A hold from before 0.5 is soon older than any key, and a gateway may drop one early. No read shows a hold's card.

@@ -6,11 +6,14 @@
 
 **Cause.** The recovery had booked the first making's payouts, so their sellers had nothing due, and the run passed over them.
 
-**Fix.** A run counts the finished payouts that it finds under its own ids (`Parts.adoptAll`). That waits for the level of 0.6.
+**Fix.** A run counts the recovered payouts that it finds under its own ids (`Parts.adoptAll`). That waits for the level of 0.6.
 
-**What failed.** Counting pending ones too was built, and taken out. The run then stays open until the bank has decided, and its schedule starts no other: `LostScheduleTest.norAfterASecondRestoreFromTheSameBackup` lacked 50 payouts.
-So it is **open** for a payout that is still pending when the run reaches its seller. The run's list has it.
+**Wrong turns.** We first left pending ones out, since the run then stays open until the bank has decided, and its schedule starts no other. But its first making would have done just that, and the summary said `completed` of payouts that could still fail.
+`LostScheduleTest.norAfterASecondRestoreFromTheSameBackup` had relied on that false end. Its first restore now comes one interval later, so that the next run has another id.
 
-**Cost.** One look-up for each account with nothing due, in every run.
+The first version also took any payout that names no key for a recovered one. A client's from before 0.5 names none either, so a run with its id counted it as paid, even with no restore. No money moved.
+A payout now records that a restore booked it, and a run notes each other payout that has its id, to keep it out of its list.
 
-**Tests.** `RepeatedRunTest.itsSummaryCountsThePayoutsOfItsFirstMaking`. `alsoThoseThatAreStillPending` is expected to fail.
+**Cost.** One look-up for each account with nothing due, in every run. A schedule waits for the first making's pending payouts.
+
+**Tests.** In `RepeatedRunTest`: `itsSummaryCountsThePayoutsOfItsFirstMaking`, `alsoThoseThatAreStillPending` and `butNotAClientsPayoutFromBefore05ThatHasItsId`.

@@ -9,6 +9,8 @@
 **Fix.** A retired name disables no other. Once two names are known to be one account, each row counts once (`TwinFeeds`): a payment's in the feed of its own gateway, and any other under the first name that is in use.
 
 **Open.** Only a row with a reference proves that two feeds are one. A fee or bank transfer from before the account's first payment is therefore booked under both names.
-Two accounts that number their rows alike and were funded alike give the same feeds. Waiting for a reference would keep the second one's money off the books, so no payout would be drawn on it, and none might ever come.
+Two accounts that number their rows alike and were funded alike give the same feeds. 
+**What failed.** A build let the second name's fees and transfers wait while both feeds had the same first row and no reference. The open test passed. But of two true accounts that were each paid 500, the ledger had only one, and the cluster called that reconciled.
+No payout is drawn on money that isn't booked, so the reference might never come. One of the two histories is thus wrong either way, and today it is the one in which an operator added an account twice.
 
 **Test.** In `OtherAccountTest`: `anAccountsOnlyNameInUseStaysHealthy`, `andItsRowsAreNoBreaksUnderTheOther` and `soIsALaterOne`. `aTransferFromBeforeTheFirstSaleIsBookedOnce` is expected to fail.

@@ -237,10 +237,10 @@ public final class RestoreRoutes {
                 .revise(
                         PayoutGate.PREFIX,
                         PayoutGate::finishing,
-                        () -> exchange.json(
+                        () -> exchange.onceSpread(() -> exchange.json(
                                 200,
                                 json -> json.writeBooleanProperty("searching", stage(exchange) != RecoveryStage.LIVE)
-                                        .writeBooleanProperty("was_restored", wasRestored)));
+                                        .writeBooleanProperty("was_restored", wasRestored))));
     }
 
     /** An operator's own pause stays. */

@@ -24,6 +24,7 @@ import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.recovery.LaterGateways;
+import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -313,7 +314,10 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         if (stage == RecoveryStage.STANDBY) {
             throw Problem.unavailable("the cluster was restored, and waits for `tpay promote`");
         }
-        if (stage == RecoveryStage.LIVE) {
+        // The finish voids lost holds, also if it leaves the search on until the payouts are opened.
+        if (ref.kind() == OperationRef.Kind.AUTHORIZATION
+                ? PayoutGate.isFinishAsked(exchange.placement())
+                : stage == RecoveryStage.LIVE) {
             requireEra(exchange);
         }
         boolean isOutwaited = RecoveryStage.isOutwaited(exchange.placement());

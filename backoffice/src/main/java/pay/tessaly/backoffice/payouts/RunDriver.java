@@ -40,7 +40,7 @@ public final class RunDriver {
     /** These two are shared among the shards that sweep side by side. */
     private static final int MAX_PAYOUTS_PER_S = 25_000;
 
-    private static final int MAX_PENDING_PAYOUTS = 24_000;
+    private static final int MAX_PAYOUTS_UNDER_WAY = 24_000;
 
     /** Asking whether a run is over takes a read of each ledger shard, so with many of them it is asked less often. */
     private static final long POLL_MS_PER_SHARD = 10;
@@ -143,9 +143,10 @@ public final class RunDriver {
         if (read == null) {
             return false;
         }
-        int pending =
-                finance.sweeps().open().stream().mapToInt(Sweep::pendingPayouts).sum();
-        int room = isNext && read.isOnTurn() ? Math.max(0, MAX_PENDING_PAYOUTS / sideBySide - pending) : 0;
+        int underWay = finance.sweeps().open().stream()
+                .mapToInt(Sweep::payoutsUnderWay)
+                .sum();
+        int room = isNext && read.isOnTurn() ? Math.max(0, MAX_PAYOUTS_UNDER_WAY / sideBySide - underWay) : 0;
         int wanted = Math.min(most, ready + room);
         int granted = leader.holdsLease() ? gate.take(sweep.gateway(), shut, wanted) : 0;
         if (granted > 0) {

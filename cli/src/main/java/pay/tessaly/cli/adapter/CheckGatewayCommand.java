@@ -163,6 +163,7 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         checks.put("lengths", protocol::lengths);
         checks.put("limits", protocol::limits);
         checks.put("voids", protocol::voids);
+        checks.put("holds", new HoldsCheck(adapter, sandbox)::run);
         checks.put("declines", protocol::declines);
         checks.put("challenge", protocol::challenge);
         checks.put("passed_at", new PassCheck(adapter, sandbox.passedAuthorization)::run);

@@ -227,6 +227,33 @@ class CarelessAdapterTest {
         assertThat(said).contains(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"references":[$1]}            | PASSED
+            {"references":[]}              | lacks an authorization
+            {"holds":[$1]}                 | no list `references`
+            {"references":[$1],"next":"0"} | never ends
+            """)
+    void openAuthorizationsMustBeListed(String served, String expected) {
+        Adapter adapter =
+                adapter(request -> request, answer -> answer.replaceAll("^\\{\"references\":\\[(.*)]}$", served));
+        String said;
+        try {
+            said = new HoldsCheck(adapter, sandbox).run().toString();
+        } catch (Breach breach) {
+            said = breach.getMessage();
+        }
+
+        assertThat(said).contains(expected);
+    }
+
+    @Test
+    void anAdapterThatListsNoneIsLimited() {
+        Adapter adapter = adapter(request -> Request.get("/v1/none", request.headers()), answer -> answer);
+
+        assertThat(new HoldsCheck(adapter, sandbox).run().verdict()).isEqualTo(Finding.Verdict.LIMITED);
+    }
+
     @Test
     void anIdMayHave255CharactersAndNoMore() {
         Order order = sandbox.authorization();

@@ -14,6 +14,9 @@ public final class GatewayHealth {
     /** The same while even the probes go unanswered, in case it is only the search that is down. */
     private static final long BLIND_TRIAL_EVERY_MS = 30_000;
 
+    /** A second choice may get no trial for good, so it is believed again once it has been asked for no authorization this long. */
+    private static final long DOUBT_LAPSES_MS = 20_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** What one reactor has seen since its last report. */
@@ -40,6 +43,7 @@ public final class GatewayHealth {
     private final Silence ofAuthorizations = new Silence();
     private double answerMs;
     private long lastTrialMs = Long.MIN_VALUE;
+    private long lastAuthorizationMs;
     private int recentAnswers;
     private long recentAnswerMs;
     private volatile long latestMeanMs;
@@ -57,8 +61,10 @@ public final class GatewayHealth {
         if (seen.authorizations > 0 && isHealthy(nowMs)) {
             lastTrialMs = nowMs;
         }
+        lastAuthorizationMs = seen.authorizations > 0 ? nowMs : lastAuthorizationMs;
+        boolean hasLapsed = seen.answers > 0 && nowMs - lastAuthorizationMs >= DOUBT_LAPSES_MS;
         ofAll.add(seen.requests, seen.answers > 0, nowMs);
-        ofAuthorizations.add(seen.authorizations, seen.authorized > 0 || isBack, nowMs);
+        ofAuthorizations.add(seen.authorizations, seen.authorized > 0 || isBack || hasLapsed, nowMs);
         long sinceMs = Math.min(ofAll.sinceMs, ofAuthorizations.sinceMs);
         downAtMs = sinceMs == NEVER ? NEVER : sinceMs + patienceMs();
     }

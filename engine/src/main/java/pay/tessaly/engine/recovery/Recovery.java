@@ -185,6 +185,10 @@ public final class Recovery implements Calls {
             case CheckoutCommand.Submit submit
             when !stage().hasResumed() && sagas.find(submit.id()) == null ->
                 Answer.unavailable("the cluster was restored, and new checkouts wait for `tpay recover --resume`");
+            // Its hold is being voided.
+            case CheckoutCommand.OfRestore(RestorationCommand.Resubmit resent)
+            when PayoutGate.isFinishAsked(reactor.view().newest()) && sagas.find(resent.subject()) == null ->
+                Answer.ok(Verdict.ID_REUSED::writeReply);
             case CheckoutCommand.OfRestore(RestorationCommand.Resubmit resent)
             when doubted != null && doubted.count() > MAX_DOUBTED && sagas.find(resent.subject()) == null ->
                 Answer.overloaded("the cluster was restored, and too many checkouts wait to be looked up");

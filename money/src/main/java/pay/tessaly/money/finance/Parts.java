@@ -121,13 +121,13 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
                 Math.max(0, dropped),
                 dropped > 0 ? parts.why() : Fate.PAID));
         sweep.waiting.remove(seller);
+        sweeps.noteIfWithBank(made);
         sweeps.settled(made, nowMs, effects);
         return true;
     }
 
     /**
-     * Returns whether a restore has booked payouts that the run, as first made, gave a seller whom it hasn't reached yet. They count as its own,
-     * unless one is pending, which would hold its schedule up.
+     * Returns whether a restore has booked payouts that the run, as first made, gave a seller whom it hasn't reached yet. They count as its own.
      *
      * @param due what is payable now, which is left to the next run
      */
@@ -143,14 +143,13 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
             last = next;
             id = Run.payoutAfter(id);
         }
-        if (!last.isFinal()) {
-            return false;
-        }
+
         long rest = Math.max(0, due - (last.step().isDeclined() ? last.amount() : 0));
         sweep.pending.add(seller);
         sweep.progress.count(Fate.PENDING, earlier + last.amount() + rest);
         sweep.progress.payPart(earlier);
         plan(new Divided(id, List.of(), rest, rest > 0 ? Fate.ID_TAKEN : Fate.PAID));
+        sweeps.noteIfWithBank(last);
         sweeps.settled(last, nowMs, effects);
         return true;
     }
@@ -158,6 +157,7 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
     private @Nullable Payout madeByLostCluster(String payoutId) {
         String key = Saga.key(seller, payoutId);
         return payer.find(key) instanceof Payout made
+                        && made.isRecovered()
                         && made.requester().key().isEmpty()
                         && made.currency().equals(sweep.currency())
                 ? made

@@ -2,6 +2,7 @@ package pay.tessaly.money.finance;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +56,9 @@ public final class Sweep {
     /** The sellers whose next part waits for a step. Since V0_6. */
     final Set<String> waiting = new LinkedHashSet<>();
 
+    /** Those of the pending sellers whose payouts the bank has. It follows from the payouts, and isn't saved. */
+    final Set<String> withBank = new HashSet<>();
+
     boolean canceled;
 
     Sweep(String run, Terms terms, Progress progress) {
@@ -83,8 +87,9 @@ public final class Sweep {
         return terms.currency();
     }
 
-    public int pendingPayouts() {
-        return pending.size();
+    /** A bank may take days, so this leaves out those that it has. */
+    public int payoutsUnderWay() {
+        return pending.size() - withBank.size();
     }
 
     boolean awaits(String seller, String payoutId) {

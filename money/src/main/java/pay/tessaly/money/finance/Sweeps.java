@@ -174,13 +174,16 @@ public final class Sweeps implements Encodable {
             Sweep sweep, SellerAccounts accounts, FinanceCommand.Advance step, long nowMs, Effects effects) {
         long amount = dueTo(accounts, sweep.terms);
         String seller = accounts.seller();
-        boolean wasPaid = letsPartsWait()
-                && accounts.currency().equals(sweep.currency())
-                && parts(sweep, seller).adoptAll(amount, nowMs, effects);
-        if (wasPaid || amount == 0) {
+        String id = Run.PAYOUT_PREFIX + sweep.run;
+        if (letsPartsWait() && accounts.currency().equals(sweep.currency()) && payer.isUsed(Saga.key(seller, id))) {
+            if (parts(sweep, seller).adoptAll(amount, nowMs, effects)) {
+                return;
+            }
+            taken(Saga.key(seller, id)).add(out -> out.text(sweep.run));
+        }
+        if (amount == 0) {
             return;
         }
-        String id = Run.PAYOUT_PREFIX + sweep.run;
         if (holds.stop(seller)) {
             sweep.progress.count(Fate.HELD, amount);
             note(sweep, new Unpaid(seller, Fate.HELD, amount));
@@ -216,11 +219,19 @@ public final class Sweeps implements Encodable {
         if (sweep == null) {
             return;
         }
+        sweep.withBank.remove(Saga.ownerOf(payout.key()));
         Parts parts = parts(sweep, Saga.ownerOf(payout.key()));
         if (payout.step().hasSucceeded()) {
             parts.paid(payout.amount(), nowMs, effects);
         } else {
             parts.end(Fate.DECLINED, payout.amount());
+        }
+    }
+
+    public void noteIfWithBank(Payout payout) {
+        Sweep sweep = payout.isWithBank() ? awaiting(payout) : null;
+        if (sweep != null) {
+            sweep.withBank.add(Saga.ownerOf(payout.key()));
         }
     }
 
@@ -277,6 +288,7 @@ public final class Sweeps implements Encodable {
 
     void end(Sweep sweep, String seller, Fate fate, long amount) {
         sweep.pending.remove(seller);
+        sweep.withBank.remove(seller);
         sweep.progress.settle(fate, amount);
         if (fate != Fate.PAID) {
             note(sweep, new Unpaid(seller, fate, amount));
@@ -288,6 +300,15 @@ public final class Sweeps implements Encodable {
         if (level.get().atLeast(FeatureLevel.V0_3)) {
             unpaidBy(sweep.run).add(seller);
         }
+    }
+
+    /** Whether a run has found its id on this payout of a client's. Before 0.5, those named no key. */
+    public boolean tookItsId(String payoutKey) {
+        return taken(payoutKey).newest() != Trail.NONE;
+    }
+
+    private Trail taken(String payoutKey) {
+        return Trail.named(history, "taken:" + payoutKey);
     }
 
     /** A trail of {@link Unpaid}. */

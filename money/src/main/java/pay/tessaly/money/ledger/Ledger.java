@@ -107,6 +107,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
                 Payout payout = payouts.findOpen(Saga.key(ref.owner(), ref.part()));
                 if (payout != null) {
                     payout.markWithBank();
+                    finance.sweeps().noteIfWithBank(payout);
                 }
                 yield Verdict.OK;
             }
@@ -203,9 +204,17 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         return save(taken, reopen(taken, nowMs, effects), effects);
     }
 
-    private Payout reopen(LedgerCommand.PayOut taken, long nowMs, Effects effects) {
+    private Payout recover(LedgerCommand.PayOut taken, long nowMs) {
         Payout payout = create(taken, nowMs);
+        if (level.atLeast(FeatureLevel.V0_6)) {
+            payout.markRecovered();
+        }
         payout.reserve(journal);
+        return payout;
+    }
+
+    private Payout reopen(LedgerCommand.PayOut taken, long nowMs, Effects effects) {
+        Payout payout = recover(taken, nowMs);
         payout.forEachOpenCall(effects::opened);
         return payout;
     }
@@ -250,8 +259,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
 
     /** Books a payout that the gateway has made, whatever the balance. The id must be unused. */
     public void bookPaid(LedgerCommand.PayOut made, String operation, long nowMs, Effects effects) {
-        Payout payout = create(made, nowMs);
-        payout.reserve(journal);
+        Payout payout = recover(made, nowMs);
         payout.settle(new Outcome(made.firstAttempt(), Outcome.Result.SUCCEEDED, operation), journal, nowMs, effects);
         markIfFinished(payout, nowMs);
         save(made, payout, effects);
@@ -495,6 +503,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         journal.load(in);
         finance.load(in);
         payouts.load(in);
+        payouts.open().forEach(finance.sweeps()::noteIfWithBank);
         for (int left = in.count(); left > 0; left--) {
             postedUpTo.put(in.count(), in.number());
         }

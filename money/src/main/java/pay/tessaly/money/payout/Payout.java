@@ -43,6 +43,9 @@ public final class Payout extends OneStepSaga {
     /** Likewise. Only a pending payout has it. */
     private static final int WITH_BANK = 102;
 
+    /** Likewise. Since V0_6. */
+    private static final int RECOVERED = 103;
+
     public enum Phase {
         PENDING,
         PAID,
@@ -61,6 +64,7 @@ public final class Payout extends OneStepSaga {
     private final Requester requester;
     private Phase phase = Phase.PENDING;
     private boolean wasWithBank;
+    private boolean isRecovered;
 
     /** Both are 0 for a payout that release 0.2 marked as returned, which kept no amount. */
     private int returns;
@@ -145,6 +149,15 @@ public final class Payout extends OneStepSaga {
     /** Whether the gateway is known to have it, and has yet to decide it. */
     public boolean isWithBank() {
         return wasWithBank && phase == Phase.PENDING;
+    }
+
+    public void markRecovered() {
+        isRecovered = true;
+    }
+
+    /** Whether a restore booked it from the gateway's record. */
+    public boolean isRecovered() {
+        return isRecovered;
     }
 
     public void markFinished(long nowMs) {
@@ -244,6 +257,9 @@ public final class Payout extends OneStepSaga {
                 .text(currency)
                 .number(amount)
                 .number(createdAtMs);
+        if (isRecovered) {
+            out.number(RECOVERED);
+        }
         if (isWithBank()) {
             out.number(WITH_BANK);
         }
@@ -256,6 +272,7 @@ public final class Payout extends OneStepSaga {
     public static Payout read(String key, Decoder in) {
         Origin origin = Origin.readIfKnown(in);
         Payout payout = new Payout(Saga.ownerOf(key), Saga.idOf(key), in.text(), in.number(), origin, in.number());
+        payout.isRecovered = in.skipIf(RECOVERED);
         payout.wasWithBank = in.skipIf(WITH_BANK);
         if (in.skipIf(RETURNS_FOLLOW)) {
             payout.returns = in.count();

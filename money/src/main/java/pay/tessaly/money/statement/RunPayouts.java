@@ -2,7 +2,6 @@ package pay.tessaly.money.statement;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.journal.SellerAccounts;
@@ -25,7 +24,7 @@ final class RunPayouts {
         for (; row < accounts.size() && row - query.row() < MAX_STEP_ACCOUNTS && found.size() < query.limit(); row++) {
             SellerAccounts each = accounts.get(row);
             String id = Run.PAYOUT_PREFIX + query.run();
-            while (each.currency().equals(query.currency()) && isOfRun(ledger.find(Saga.key(each.seller(), id)))) {
+            while (each.currency().equals(query.currency()) && isOfRun(ledger, Saga.key(each.seller(), id))) {
                 found.add(LedgerQuery.payout(ledger, Saga.key(each.seller(), id)));
                 id = Run.payoutAfter(id);
             }
@@ -35,9 +34,10 @@ final class RunPayouts {
     }
 
     /** One that names a key was a client's, and only took the id. */
-    private static boolean isOfRun(@Nullable Saga found) {
-        return found instanceof Payout payout
+    private static boolean isOfRun(Ledger ledger, String key) {
+        return ledger.find(key) instanceof Payout payout
                 && !Run.ofPayout(Saga.idOf(payout.key())).isEmpty()
-                && payout.act().requester().key().isEmpty();
+                && payout.act().requester().key().isEmpty()
+                && !ledger.finance().sweeps().tookItsId(key);
     }
 }

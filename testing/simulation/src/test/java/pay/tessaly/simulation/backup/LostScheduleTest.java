@@ -106,7 +106,8 @@ class LostScheduleTest {
         schedule(60);
         shop.backUp();
         shop.world.gateway().setWeather(SLOWER_BANK);
-        shop.world.time().passMs(100_000);
+        // Past the next time, or the restored cluster would make that very run again, and wait for its payouts.
+        shop.world.time().passMs(130_000);
         assertThat(shop.made(OperationType.PAYOUT)).hasSize(400);
         shop.restoreAndPromote();
         shop.steps.resume("{}");

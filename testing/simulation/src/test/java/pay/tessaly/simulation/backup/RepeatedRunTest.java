@@ -5,12 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.fault.Restarts;
+import pay.tessaly.simulation.world.Machine;
 import tools.jackson.databind.JsonNode;
 
 /** A payout run that is made again after a restore, while a payout of its first making is still pending. */
@@ -78,7 +79,6 @@ class RepeatedRunTest {
     }
 
     @Test
-    @ExpectedToFail(value = "remade-run-miscounts-its-payouts", withExceptions = AssertionError.class)
     void alsoThoseThatAreStillPending() {
         shop.sell("first", "a");
         shop.backUp();
@@ -99,6 +99,34 @@ class RepeatedRunTest {
                         .at("/pending/amount")
                         .asLong())
                 .isEqualTo(1000);
+        shop.world.time().passMs(500_000);
+        JsonNode summary = shop.world.client().get("/v1/payout-runs/monday");
+        assertThat(summary.path("status").asString() + ' ' + summary.at("/paid/amount"))
+                .isEqualTo("completed 1000");
+        assertThat(shop.made(OperationType.PAYOUT)).hasSize(1);
+    }
+
+    @Test
+    void butNotAClientsPayoutFromBefore05ThatHasItsId() {
+        Shop old = new Shop(FeatureLevel.V0_4);
+        old.sell("first", "a", "b");
+        old.payOut("a", "run-monday", 5);
+        old.world.machines().forEach(Machine::upgrade);
+        old.backUp();
+        old.restoreAndPromote();
+        old.steps.resume("{}");
+
+        old.call("PUT", "/v1/payout-runs/monday", "{\"currency\": \"USD\"}");
+        old.world.time().passMs(5000);
+
+        assertThat(old.world
+                        .client()
+                        .get("/v1/payout-runs/monday")
+                        .at("/paid/amount")
+                        .asLong())
+                .isEqualTo(1000);
+        assertThat(old.world.client().get("/v1/payout-runs/monday/payouts").findValuesAsString("seller"))
+                .containsExactly("b");
     }
 
     @Test

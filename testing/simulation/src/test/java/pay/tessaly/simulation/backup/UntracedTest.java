@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
@@ -162,6 +163,27 @@ class UntracedTest {
         shop.refuse("/v1/holds?after=", 404);
         assertThat(shop.call("GET", HOLDS + "?gateway=gateway-1", "").text("code"))
                 .isEqualTo("holds_unlisted");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, old_era", "true, id_reused"})
+    void andAnOrderThatIsRepeatedAfterAnEarlyFinishDoesNotTakeItUp(boolean saysItIsNew, String code) {
+        shop.backUp();
+        shop.order("lost", Shop.MANUAL, "a", "b");
+        shop.post("lost/legs/a/capture");
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        shop.call("DELETE", "/v1/restore", "");
+        shop.world.time().passMs(5000);
+        shop.call("POST", HOLDS, "{\"references\": " + openHolds() + "}");
+        assertThat(shop.made(OperationType.VOID)).hasSize(1);
+        if (saysItIsNew) {
+            shop.world.client().claimAllAreNew();
+        }
+
+        Reply repeat = shop.order("lost", Shop.MANUAL, "a", "b");
+
+        assertThat(repeat.body().path("code").asString("")).as("%s", repeat).isEqualTo(code);
     }
 
     @Test

@@ -12,6 +12,8 @@ import pay.tessaly.http.Response;
 
 /** Nothing has settled at the gateway, so its feed can't tell whose account it is. */
 class OtherAccountTest {
+    private static final String AT_FIRST = "\"payment_methods\": [{\"gateway\": \"gateway-1\", \"token\": \"tok\"}]";
+
     private final Timeline time = new Timeline(1, null);
     private final World world = new World(time, Shape.small(time).withNodes(3, 0));
 
@@ -67,11 +69,32 @@ class OtherAccountTest {
 
     @Test
     void aLostPayoutAtAnUnusedGatewayStopsNoOther() {
-        String atFirst = "\"payment_methods\": [{\"gateway\": \"gateway-1\", \"token\": \"tok\"}]";
+        restartBesideALostFirstPayout();
+
+        order("later", AT_FIRST);
+        time.passMs(5000);
+
+        assertThat(world.client().get("/v1/checkouts/later").path("status").asString())
+                .isEqualTo("completed");
+        assertThat(world.gateways().getLast().operations()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "lost-first-call-stops-the-cluster", withExceptions = AssertionError.class)
+    void andEndsInTime() {
+        restartBesideALostFirstPayout();
+        time.passMs(30_000);
+
+        assertThat(world.client().get("/v1/sellers/s/payouts/p").path("status").asString())
+                .isEqualTo("paid");
+    }
+
+    private void restartBesideALostFirstPayout() {
+
         world.addGateway();
         world.watchGateway();
         world.found();
-        order("c", atFirst);
+        order("c", AT_FIRST);
         time.passMs(10_000);
         CardGateway unused = world.gateways().getLast();
         unused.intercept(request -> DoubtWorld.isWrite(request) ? Response.NO_ANSWER : null);
@@ -85,12 +108,6 @@ class OtherAccountTest {
         unused.intercept(_ -> null);
         world.machines().forEach(Machine::start);
         time.passMs(30_000);
-        order("later", atFirst);
-        time.passMs(5000);
-
-        assertThat(world.client().get("/v1/checkouts/later").path("status").asString())
-                .isEqualTo("completed");
-        assertThat(unused.operations()).isEmpty();
     }
 
     private void sellAtTheSecondOfTwoNames(String... statesOfFirst) {
