@@ -52,6 +52,23 @@ export function remainderTests() {
     });
   }
 
+  test("remainder: lists leave out a capture that failed late", async () => {
+    await sell("listed-cover", { currency: "CZK", legs: [{ seller: "cover", amount: 20_000 }] });
+    const legs = [
+      { seller: "listed", amount: 2100 },
+      { seller: "small", amount: 700 },
+    ];
+    await sell("listed-late", { shopper: "lister", currency: "CZK", legs });
+    await simulate("failures", { operation: await firstCaptureOf("listed-late") });
+    for (const list of ["checkouts", "checkouts?find=lister"]) {
+      await visit(list);
+      await (list === "checkouts"
+        ? see("The latest to finish")
+        : page.getByRole("heading", { name: "Search" }).waitFor());
+      await page.getByRole("row", { name: /\b7\.00.*listed-late/ }).waitFor();
+    }
+  });
+
   test("remainder: a capture, refund or take-over of more than there is isn't offered", async () => {
     await sell("excess", { capture: "manual", currency: "JPY" }, 0);
     await visit("checkouts/excess");

@@ -6,8 +6,10 @@
 
 **Cause.** Each text was written for the usual case.
 
-**Fix.** Each now looks at the state, or names both cases. Lists still give what a checkout sold before any late failure, and only its page what is left of that.
+**Fix.** Each now looks at the state, or names both cases. Lists counted a capture that had failed late, since a checkout's record
+never shows that. They now read the timeline of each listed checkout that has a captured leg. Adding it to the API's lists was
+the other way, and would have made every program's search pay for it.
 
-**Cost.** None.
+**Cost.** An open list makes one more request for each such row, at each refresh.
 
-**Test.** `console/test/statements.js`, for all but the text on payouts.
+**Test.** `console/test/statements.js` and `remainders.js`, for all but the text on payouts.

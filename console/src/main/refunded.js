@@ -1,6 +1,7 @@
 // What the shopper was charged for each leg of a checkout, and what has gone back.
 
 /** @import { Checkout, Leg, Refund, Timeline } from "./types.js" */
+import { get, url } from "./api.js";
 import { nameOf } from "./shares.js";
 
 /** @param {Leg} leg */
@@ -16,6 +17,16 @@ export function withLateFailures(checkout) {
   }));
   return { ...checkout, legs };
 }
+
+/** A list doesn't tell of late failures, and each timeline does. @type {(checkouts: Checkout[]) => Promise<Checkout[]>} */
+export const allWithLateFailures = (checkouts) =>
+  Promise.all(
+    checkouts.map(async (each) =>
+      each.legs.some(isCaptured)
+        ? { ...each, legs: withLateFailures(await get(url`/v1/checkouts/${each.id}/timeline`)).legs }
+        : each,
+    ),
+  );
 
 /** What a sale comes to, less the legs that were dropped or reduced. For an undone one, what was ordered. @param {Checkout} checkout */
 export const totalOf = ({ status, legs }) =>

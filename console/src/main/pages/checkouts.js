@@ -18,7 +18,7 @@ import {
   table,
   tabs,
 } from "../parts.js";
-import { totalOf } from "../refunded.js";
+import { allWithLateFailures, totalOf } from "../refunded.js";
 import { searchPage } from "./search.js";
 
 /** @type {Record<string, string>} */
@@ -126,6 +126,7 @@ export async function checkoutsPage({ query }) {
       session.scope !== "support" &&
       get(`/v1/stuck-transfers${search({ for_s: forS, after: query.get("transfers_after") })}`),
   ]);
+  list.checkouts = await allWithLateFailures(list.checkouts);
   const ages = Object.entries(AGES).map(([label, seconds]) =>
     h(
       "a.chip",

@@ -17,7 +17,7 @@ import {
   sum,
   table,
 } from "../parts.js";
-import { totalOf } from "../refunded.js";
+import { allWithLateFailures, totalOf } from "../refunded.js";
 
 /** @typedef {Paged & {checkouts: Checkout[], complete: boolean}} Found */
 
@@ -100,7 +100,7 @@ export async function searchPage(term, query) {
   const seesLedger = session.scope !== "support";
   const others = seesLedger ? await inLedger(term) : [];
   const shown = table(
-    found.checkouts,
+    await allWithLateFailures(found.checkouts),
     [
       ["Amount", (each) => sum(totalOf(each), each.currency), "number"],
       ["Status", (each) => badge(each.status)],
