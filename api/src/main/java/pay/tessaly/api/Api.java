@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.gather.ShardSurvey;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
@@ -86,6 +87,12 @@ public final class Api {
                 && StandbySetting.isOn(exchange.placement())) {
             String why = "the cluster was restored, and waits for `tpay promote`";
             throw access == Route.Access.ADMIN ? new Problem(409, "not_promoted", why) : Problem.unavailable(why);
+        }
+        if (!exchange.isRead()
+                && !route.path().startsWith("/v1/cluster")
+                && ArchiveMove.isAwaited(exchange.placement())) {
+            throw Problem.unavailable(
+                    "the cluster was founded with an archive that isn't on yet; let `tpay init` finish, or go without by `tpay archive cancel`");
         }
         if (access == Route.Access.GATEWAY && !exchange.hearsFromDirectory()) {
             throw Problem.unavailable("this node can't reach the directory, so its webhook secret may be old");

@@ -150,7 +150,8 @@ record ArchiveRoutes(ArchiveControl archive) {
                                         "archive_in_use",
                                         "old history may be only in the archive, so it can't be turned off; `tpay archive enable --replace` moves it to another store");
                             }
-                            return setting == null ? Map.of() : change(setting.at(Stage.OFF));
+                            return ArchiveMove.endingWait(
+                                    setting == null ? Map.of() : change(setting.at(Stage.OFF)), placement);
                         },
                         () -> show(exchange));
     }

@@ -84,16 +84,18 @@ public final class ClusterRoutes {
     }
 
     private void init(Exchange exchange) {
-        Fields body =
-                exchange.body(Set.of("nodes", "replicas", "directory_replicas", "checkout_shards", "ledger_shards"));
+        Fields body = exchange.body(
+                Set.of("nodes", "replicas", "directory_replicas", "checkout_shards", "ledger_shards", "await_archive"));
         int nodes = (int) body.whole("nodes", Shard.MIN_REPLICAS, MAX_NODES);
         int replicas = replicas(body, "replicas", Shard.MIN_REPLICAS, nodes);
         Founding founding = ShardKinds.founding(
-                nodes,
-                new Founding.Replicas(
-                        replicas, replicas(body, "directory_replicas", Math.max(replicas, Shard.MIN_REPLICAS), nodes)),
-                (int) body.whole("checkout_shards", 1, MAX_SHARDS, 0),
-                (int) body.whole("ledger_shards", 1, MAX_SHARDS, 0));
+                        nodes,
+                        new Founding.Replicas(
+                                replicas,
+                                replicas(body, "directory_replicas", Math.max(replicas, Shard.MIN_REPLICAS), nodes)),
+                        (int) body.whole("checkout_shards", 1, MAX_SHARDS, 0),
+                        (int) body.whole("ledger_shards", 1, MAX_SHARDS, 0))
+                .awaitingArchive(body.flag("await_archive"));
         if (node.isFounded()) {
             exchange.json(
                     200,

@@ -277,6 +277,7 @@ schemas:
       directory_replicas: {type: integer, enum: [3, 5], description: 'By default five, from five nodes up. The cluster can never have fewer nodes.'}
       checkout_shards: {type: integer, minimum: 1}
       ledger_shards: {type: integer, minimum: 1}
+      await_archive: {type: boolean, description: Answer 503 to payments and other changes until an archive is on or canceled.}
   Founded:
     type: object
     required: [created, cluster]

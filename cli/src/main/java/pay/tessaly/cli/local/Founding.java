@@ -63,7 +63,7 @@ public final class Founding {
             }
         }
 
-        String json() {
+        String json(boolean awaitsArchive) {
             ObjectNode body = JsonMapper.shared().createObjectNode().put("nodes", nodes);
             if (checkoutShards != null) {
                 body.put("checkout_shards", checkoutShards);
@@ -76,6 +76,9 @@ public final class Founding {
             }
             if (directoryReplicas != null) {
                 body.put("directory_replicas", directoryReplicas);
+            }
+            if (awaitsArchive) {
+                body.put("await_archive", true);
             }
             return body.toString();
         }
@@ -94,9 +97,10 @@ public final class Founding {
         this.progress = progress;
     }
 
-    public Outcome init(AdminClient node, Shape shape) throws InterruptedException {
-        JsonNode answer =
-                retry(() -> node.send("POST", "/v1/cluster/init", shape.json())).json();
+    /** @param awaitsArchive whether a new cluster is to take no work until its archive is on */
+    public Outcome init(AdminClient node, Shape shape, boolean awaitsArchive) throws InterruptedException {
+        JsonNode answer = retry(() -> node.send("POST", "/v1/cluster/init", shape.json(awaitsArchive)))
+                .json();
         if (!answer.path("created").isBoolean()) {
             throw new CommandFailure("the answer to init didn't come from a Tessaly Pay node");
         }

@@ -52,7 +52,7 @@ public final class InitCommand implements Callable<Integer> {
         AdminClient node = access.client();
         String archiveUrl = archive == null ? null : ArchiveEnabling.addressOf(archive);
         Founding founding = new Founding(Duration.ofSeconds(timeoutSeconds), () -> {}, System.out::println);
-        Founding.Outcome outcome = founding.init(node, shards.shape(nodes));
+        Founding.Outcome outcome = founding.init(node, shards.shape(nodes), archive != null);
         System.out.println(
                 outcome.created()
                         ? "Founded cluster " + outcome.cluster() + "."
@@ -75,7 +75,7 @@ public final class InitCommand implements Callable<Integer> {
             System.out.println(enabling.enable(url, false, trailing).summary());
         } catch (CommandFailure refused) {
             throw new CommandFailure(
-                    "the cluster serves, but not with this archive: " + refused.getMessage()
+                    "the cluster exists, but not with this archive: " + refused.getMessage()
                             + ". Put that right, and run the same command again",
                     refused);
         }

@@ -9,14 +9,26 @@ import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.cluster.plan.Layout;
 
-/** What {@code init} asks for: how many nodes to wait for, and how many replicas and shards of each kind, or 0 to let it choose. */
-public record Founding(int nodes, Replicas replicas, List<Kind> kinds) implements Encodable {
+/**
+ * What {@code init} asks for: how many nodes to wait for, and how many replicas and shards of each kind, or 0 to let it choose.
+ *
+ * @param awaitsArchive whether the cluster is to take no work until an archive protects it
+ */
+public record Founding(int nodes, Replicas replicas, List<Kind> kinds, boolean awaitsArchive) implements Encodable {
+    public Founding(int nodes, Replicas replicas, List<Kind> kinds) {
+        this(nodes, replicas, kinds, false);
+    }
+
+    public Founding awaitingArchive(boolean awaits) {
+        return new Founding(nodes, replicas, kinds, awaits);
+    }
 
     /** @param maxChosen the most shards of this kind that are made unless asked for */
     public record Kind(String name, int shards, int maxChosen) {}
@@ -58,7 +70,7 @@ public record Founding(int nodes, Replicas replicas, List<Kind> kinds) implement
     }
 
     public Placement place(long clusterId, Collection<Member> members) {
-        Map<String, String> settings = new TreeMap<>();
+        Map<String, String> settings = new TreeMap<>(awaitsArchive ? ArchiveMove.awaitedBy(clusterId) : Map.of());
         int needed = replicasOfShards(members);
         Layout layout = new Layout(members);
         layout.add(Shard.DIRECTORY_KIND, 1, replicas.ofDirectory(members.size()));
@@ -89,14 +101,18 @@ public record Founding(int nodes, Replicas replicas, List<Kind> kinds) implement
                 .list(
                         kinds,
                         (kind, to) -> to.text(kind.name).number(kind.shards).number(kind.maxChosen));
-        if (!replicas.equals(Replicas.CHOSEN)) {
+        if (awaitsArchive || !replicas.equals(Replicas.CHOSEN)) {
             out.number(replicas.shards).number(replicas.directory);
+        }
+        if (awaitsArchive) {
+            out.flag(true);
         }
     }
 
     static Founding read(Decoder in) {
         int nodes = in.count();
         List<Kind> kinds = in.list(from -> new Kind(from.text(), from.count(), from.count()));
-        return new Founding(nodes, in.remaining() > 0 ? new Replicas(in.count(), in.count()) : Replicas.CHOSEN, kinds);
+        Replicas replicas = in.remaining() > 0 ? new Replicas(in.count(), in.count()) : Replicas.CHOSEN;
+        return new Founding(nodes, replicas, kinds, in.remaining() > 0 && in.flag());
     }
 }

@@ -28,9 +28,30 @@ public final class ArchiveMove {
     /** The change once a store or a settlement feed shows that switch. */
     public static final Map<String, String> SEEN = Map.of(UNSEEN, "");
 
+    /** The id of a cluster that was founded with an archive, until that protects it or is given up. Since V0_6. */
+    private static final String AWAITED = ArchiveSetting.NAME + "-awaited";
+
     private static final int MAX_LEFT = 16;
 
     private ArchiveMove() {}
+
+    /** The setting for a new cluster that is to take no work before it has an archive. */
+    public static Map<String, String> awaitedBy(long clusterId) {
+        return Map.of(AWAITED, Long.toString(clusterId));
+    }
+
+    public static boolean isAwaited(Placement placement) {
+        return Long.toString(placement.clusterId()).equals(placement.settings().get(AWAITED));
+    }
+
+    /** These changes, and the end of any such wait. */
+    public static Map<String, String> endingWait(Map<String, String> changes, Placement placement) {
+        Map<String, String> all = new TreeMap<>(changes);
+        if (isAwaited(placement)) {
+            all.put(AWAITED, "");
+        }
+        return all;
+    }
 
     /** An archive that payments wait for is left by way of {@link ArchiveSetting.Stage#OPENING}, so that it stays whole. */
     public static Map<String, String> to(ArchiveSetting start, Placement placement) {

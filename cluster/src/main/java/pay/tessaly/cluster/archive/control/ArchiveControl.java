@@ -202,9 +202,9 @@ public final class ArchiveControl {
     private void move(Placement read, ArchiveSetting from, Stage to) {
         LOG.info("the archive at {} goes from {} to {}", from.url(), from.stage(), to);
         ArchiveSetting next = from.at(to);
-        revise(
-                read,
-                from.stage() == Stage.OPEN ? ArchiveMove.continuing(next) : Map.of(ArchiveSetting.NAME, next.value()));
+        Map<String, String> changes =
+                from.stage() == Stage.OPEN ? ArchiveMove.continuing(next) : Map.of(ArchiveSetting.NAME, next.value());
+        revise(read, to.protects() ? ArchiveMove.endingWait(changes, read) : changes);
     }
 
     private void revise(Placement read, Map<String, String> changes) {
