@@ -19,7 +19,6 @@ It also overlooked that a head is itself among the newest objects: with the head
 And we held that an operator knows nothing that would help. They usually know when the cluster was lost.
 
 **What is left.** All nodes are lost, and the store is put back exactly as it was at a recent moment, heads and dates included. `promote` still finds the loss if the feeds show a payment from the missing time.
-A head's write that the store carries out after a later one puts that head back too, until the next, which is about a second later at most.
 
 Take two runs. In one, the nodes are lost at time T. In the other they confirm a payout hold after T, are then lost, and the store goes back to T. The store and the gateway are the same in both, and the hold is gone from everywhere.
 Waiting brings no new fact. What remains is to refuse every plain `promote`, which is a limit of zero in place of ten minutes. [That was tried](take-over-from-copy-leaves-old-nodes-paying.md).

@@ -8,4 +8,8 @@
 
 **Fix.** That check is left out for an archive that is known to lack its end, since a recovery follows anyway.
 
-**Test.** `TroubledStoreTest.aTakeOverThatExpectsALossNeedsNoHead`.
+A synchronous take-over still read the head of every process that had ever run, and nothing mended those. So one that was damaged months ago would have cost a recovery.
+Each sweep now reads the heads of the runs that have no shard's newest base, and replaces a damaged one with an empty one. The later leaders' heads count all that it did.
+Like any other object that a restore needs, a head that is damaged in the last minutes makes the restore refuse before the seal.
+
+**Test.** In `TroubledStoreTest`, `aTakeOverThatExpectsALossNeedsNoHead` and `aHeadThatIsDamagedAfterItsProcessHasEndedIsMended`.

@@ -159,9 +159,16 @@ public final class ArchivedCluster {
 
     /** What each node has noted as stored, apart from its log. */
     Stream<LogObject> heads() {
-        List<String> heads = runsWithHeads().stream().map(epoch::head).toList();
-        return store.findAll(heads, LogObject::read).stream()
-                .map(head -> head.orElseThrow(() -> BlockingStore.missing("in " + epoch.heads())));
+        List<String> listing = store.list(epoch.heads());
+        List<String> firsts = Names.numbersIn(listing).stream().map(epoch::head).toList();
+        // A node that runs deletes a second head once a later head is stored.
+        List<String> seconds = epoch.secondHeadsIn(listing).values().stream()
+                .map(List::getLast)
+                .toList();
+        return Stream.concat(
+                store.findAll(firsts, LogObject::read).stream()
+                        .map(head -> head.orElseThrow(() -> BlockingStore.missing("in " + epoch.heads()))),
+                store.findAll(seconds, LogObject::read).stream().flatMap(Optional::stream));
     }
 
     private List<Long> runsWithHeads() {

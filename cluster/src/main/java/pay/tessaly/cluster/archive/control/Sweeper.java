@@ -2,9 +2,12 @@ package pay.tessaly.cluster.archive.control;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
@@ -27,7 +30,8 @@ import pay.tessaly.cluster.placement.ArchiveSetting;
  *   <li>So does a cut, and a base stays while a cut that is left may need it.
  *   <li>A log object goes, after the bases, if the last sweep saw it and no base that is left comes before it. A base that
  *       is still on its way may name it, but one that takes half a pause doesn't count.
- *   <li>A head stays while its epoch lasts, since its node may still be running.
+ *   <li>A head stays while its epoch lasts, since its node may still be running. But a restore reads them all, so one that is spoiled
+ *       is written again, empty, once no shard's newest base is of its run. That run's second heads go then too.
  *   <li>Nothing more goes in a sweep once a listing lacks what must be there.
  * </ul>
  *
@@ -57,6 +61,9 @@ final class Sweeper {
     /** The oldest and the newest cut that are left. */
     private final List<StoredCut> cuts = new ArrayList<>();
 
+    /** The runs that have a shard's newest base. */
+    private final Set<Long> leading = new HashSet<>();
+
     private long dueMs = Long.MIN_VALUE;
     private boolean isInDoubt;
 
@@ -76,12 +83,14 @@ final class Sweeper {
         }
         dueMs = Long.MAX_VALUE;
         neededFrom.clear();
+        leading.clear();
+        boolean isFirst = seenUpTo.isEmpty();
         cuts.clear();
         isInDoubt = false;
         sweepCuts(() -> inTurn(
                 IntStream.range(1, shards).iterator(),
                 this::sweepBases,
-                () -> sweepPlacements(() -> sweepLogs(this::pause))));
+                () -> sweepPlacements(() -> sweepLogs(isFirst ? this::pause : () -> sweepHeads(this::pause)))));
     }
 
     private void pause() {
@@ -119,6 +128,9 @@ final class Sweeper {
         calls.list(epoch.bases(shard), listing -> {
             List<Base.Name> bases = Base.Name.allIn(listing, shard);
             List<String> names = bases.stream().map(base -> base.in(epoch)).toList();
+            if (!isOver && !bases.isEmpty()) {
+                leading.add(bases.getLast().log().run());
+            }
             int superseded = cuts.stream()
                     .mapToInt(cut -> shard > cut.spans().size()
                             ? 0
@@ -195,10 +207,39 @@ final class Sweeper {
                     (_, done) -> inTurn(old, this::delete, done),
                     () -> {
                         if ((page + 1) * LogObject.PAGE_OBJECTS <= keptFrom) {
-                            calls.dropFolder(epoch.page(run, page));
+                            calls.drop(epoch.page(run, page));
                         }
                         then.run();
                     });
+        });
+    }
+
+    private void sweepHeads(Runnable then) {
+        calls.list(epoch.heads(), listing -> {
+            Set<Long> others = new TreeSet<>(Names.numbersIn(listing));
+
+            others.removeIf(run -> isOver || isInDoubt || leading.contains(run));
+            inTurn(
+                    epoch.secondHeadsIn(listing).entrySet().iterator(),
+                    (run, next) -> sweepSecondHeads(run.getValue(), leading.contains(run.getKey()), next),
+                    () -> inTurn(others.iterator(), this::mendHead, then));
+        });
+    }
+
+    private void sweepSecondHeads(List<String> names, boolean leads, Runnable then) {
+        calls.getIfIntact(names.getLast(), newest -> {
+            int kept = leads && newest.isPresent() ? 1 : 0;
+            inTurn(names.subList(0, names.size() - kept).iterator(), this::delete, then);
+        });
+    }
+
+    private void mendHead(long run, Runnable then) {
+        calls.getIfIntact(epoch.head(run), found -> {
+            if (found.isPresent()) {
+                then.run();
+            } else {
+                calls.put(epoch.head(run), new LogObject(0, 0, 0, List.of(), List.of(), true).toBytes(), then);
+            }
         });
     }
 

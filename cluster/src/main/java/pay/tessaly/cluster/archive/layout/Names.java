@@ -2,7 +2,10 @@ package pay.tessaly.cluster.archive.layout;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +25,7 @@ import java.util.stream.Stream;
  * CLUSTER/epochs/EPOCH/log/RUN/PAGE/N          {@link LogObject}
  * CLUSTER/epochs/EPOCH/cut/ENTRIES-TIME        {@link StoredCut}
  * CLUSTER/epochs/EPOCH/head/RUN                {@link LogObject} with no entries: how far the run has come
+ * CLUSTER/epochs/EPOCH/head/RUN-N              the same, while a late copy may put that one back
  * CLUSTER/epochs/EPOCH/copied/SHARD/FROM-TO    empty: a new archive has written that segment itself
  * CLUSTER/epochs/EPOCH/elsewhere               {@link Mark}: this epoch has come on in another store
  * </pre>
@@ -145,6 +149,21 @@ public record Names(long clusterId) {
 
         public String head(long run) {
             return heads() + '/' + digits(run);
+        }
+
+        /** Each is written only while no other copy that was sent under its name can still land. */
+        public String secondHead(long run, long number) {
+            return head(run) + '-' + digits(number);
+        }
+
+        /** By run, the second heads in a listing of the heads, oldest first. */
+        public Map<Long, List<String>> secondHeadsIn(List<String> listing) {
+            return numbersIn(listing, 2).stream()
+                    .collect(Collectors.groupingBy(
+                            List::getFirst,
+                            TreeMap::new,
+                            Collectors.mapping(
+                                    name -> secondHead(name.getFirst(), name.getLast()), Collectors.toList())));
         }
 
         public String runs() {

@@ -286,7 +286,7 @@ public final class ArchiveGate implements Gate {
         asked.reply.accept(now != null && asked.bookmark.leadsTo(now) ? Answer.ok(asked.bookmark) : READ_REFUSED);
     }
 
-    /** Payments go on while the store is slow or down, and until the cuts have caught up after that. */
+    /** Payments go on while the store is slow or down, and for as long as the cuts need to catch up after that. */
     @Override
     public boolean isCutOverdue() {
         if (stage != Stage.TRAILING || uplink == null) {
@@ -294,7 +294,7 @@ public final class ArchiveGate implements Gate {
         }
         long sinceMs = Math.max(cutMs, uplink.cuts.cutMs());
         return loop.nowMs() - sinceMs > MAX_CUT_AGE_MS
-                && !uplink.hasFailedSince(sinceMs)
+                && !uplink.excusesCutOf(sinceMs, loop.nowMs())
                 && reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_6);
     }
 

@@ -1,8 +1,10 @@
 package pay.tessaly.cluster.archive.upload;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +16,7 @@ final class CallFailures {
 
     private final LongSupplier nowMs;
     private final SequencedMap<Object, String> lasting = new LinkedHashMap<>();
+    private final Set<Object> holdingCutsUp = new HashSet<>();
     private String last = "";
     private long shownUntilMs = Long.MIN_VALUE;
 
@@ -31,15 +34,23 @@ final class CallFailures {
     }
 
     /** This call keeps failing, though others may succeed. */
-    synchronized void noteLasting(Object call, String why) {
+    synchronized void noteLasting(Object call, String why, boolean mayHoldCutsUp) {
         if (lasting.isEmpty()) {
             LOG.warn("a call to the archive's store keeps failing: {}", why);
         }
         lasting.put(call, why);
+        if (mayHoldCutsUp) {
+            holdingCutsUp.add(call);
+        }
     }
 
     synchronized void noteOver(Object call) {
         lasting.remove(call);
+        holdingCutsUp.remove(call);
+    }
+
+    synchronized boolean mayHoldCutsUp() {
+        return !holdingCutsUp.isEmpty();
     }
 
     /** Of the call that has been failing longest, or empty. */

@@ -2,33 +2,54 @@ package pay.tessaly.cluster.archive.upload;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.LogObject;
+import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.Loop;
 
 /**
  * Keeps one object that says what a node has stored. Nothing is confirmed before the head tells of it, so a store that loses any
  * objects which matter either falls short of a head, or lacks one. It runs on the first reactor.
+ *
+ * <p>A copy of an earlier write may land late, and put the head back. While that can happen, each head is also stored under a second
+ * name, to which no such copy is on its way.
  */
 final class Head {
     static final long NOT_WRITING = Long.MAX_VALUE;
 
+    private record Place(String name, AtomicInteger unsettled) {
+        Place(String name) {
+            this(name, new AtomicInteger());
+        }
+
+        boolean mayGoBack() {
+            return unsettled.get() > 0;
+        }
+    }
+
     private final Loop loop;
     private final StoreCalls calls;
-    private final String name;
+    private final Place first;
+    private final LongFunction<String> secondNames;
     private final Supplier<LogObject> content;
     private List<Runnable> waiting = new ArrayList<>();
     private volatile long writingSinceMs = NOT_WRITING;
     private boolean exists;
+    private @Nullable Place second;
+    private long seconds;
 
-    Head(Loop loop, StoreCalls calls, String name, Supplier<LogObject> content) {
+    Head(Loop loop, StoreCalls calls, Names.Epoch epoch, long run, Supplier<LogObject> content) {
         this.loop = loop;
         this.calls = calls;
-        this.name = name;
+        first = new Place(epoch.head(run));
+        secondNames = number -> epoch.secondHead(run, number);
         this.content = content;
     }
 
-    /** Goes on once a head is stored that was made from now on. One is written at a time, so that they land in order. */
+    /** Goes on once a head is stored that was made from now on. One is written at a time. */
     void renew(Runnable then) {
         waiting.add(then);
         writeIfDue();
@@ -45,12 +66,31 @@ final class Head {
     private void write() {
         List<Runnable> served = waiting;
         waiting = new ArrayList<>();
-        calls.put(name, content.get().toBytes(), () -> {
+        Place old = second;
+        if (!first.mayGoBack()) {
+            second = null;
+        } else if (old == null || old.mayGoBack()) {
+            second = new Place(secondNames.apply(seconds++));
+        }
+        store(second == null ? List.of(first) : List.of(first, second), () -> {
+            if (old != null && !old.equals(second)) {
+                calls.drop(old.name);
+            }
             exists = true;
             writingSinceMs = NOT_WRITING;
             served.forEach(Runnable::run);
             writeIfDue();
         });
+    }
+
+    private void store(List<Place> places, Runnable then) {
+        byte[] bytes = content.get().toBytes();
+        int[] left = {places.size()};
+        places.forEach(place -> calls.put(place.name, bytes, place.unsettled, () -> {
+            if (--left[0] == 0) {
+                then.run();
+            }
+        }));
     }
 
     boolean exists() {

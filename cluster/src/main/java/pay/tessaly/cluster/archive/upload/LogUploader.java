@@ -82,7 +82,7 @@ final class LogUploader {
         this.calls = calls;
         this.epoch = epoch;
         this.run = run;
-        head = new Head(loop, calls, epoch.head(run), () -> objectOf(List.of()));
+        head = new Head(loop, calls, epoch, run, () -> objectOf(List.of()));
         maxHeldBytes = MAX_HELD_SEGMENTS * setting.segmentBytes();
         String url = setting.url();
         intervalMs = url.contains("://") && !url.startsWith("file:") ? BUCKET_INTERVAL_MS : FOLDER_INTERVAL_MS;

@@ -143,7 +143,7 @@ public final class ShardUploader implements Uploader {
         if (store != null && !store.equals(spares)) {
             spares = store;
             StoreCalls there =
-                    uplink.callsTo(store.url(), loop, () -> term.isOn().getAsBoolean() && store.equals(spares));
+                    uplink.callsTo(store.url(), false, loop, () -> term.isOn().getAsBoolean() && store.equals(spares));
             spareScrub = HistoryScrub.ofSecondCopies(uplink, term, there);
         }
         if (spareScrub != null) {

@@ -35,10 +35,19 @@ public final class StoreCalls {
     private final Lease lease;
     private final SpareCopy spare;
     private final CallFailures failures;
+    private final boolean isArchive;
 
+    /** @param isArchive false for the calls that keep second copies of evicted history */
     StoreCalls(
-            Loop loop, ObjectStore store, BooleanSupplier wanted, Lease lease, SpareCopy spare, CallFailures failures) {
+            Loop loop,
+            ObjectStore store,
+            boolean isArchive,
+            BooleanSupplier wanted,
+            Lease lease,
+            SpareCopy spare,
+            CallFailures failures) {
         this.spare = spare;
+        this.isArchive = isArchive;
         this.loop = loop;
         this.store = store;
         this.wanted = wanted;
@@ -48,6 +57,18 @@ public final class StoreCalls {
 
     public void put(String name, byte[] content, Runnable then) {
         new Call<>(() -> store.put(name, content), content.length, _ -> then.run()).send();
+    }
+
+    /** @param unsettled counts the copies that may yet take effect: those that are unanswered, or have failed */
+    void put(String name, byte[] content, AtomicInteger unsettled, Runnable then) {
+        new Call<>(
+                        () -> {
+                            unsettled.incrementAndGet();
+                            return store.put(name, content).thenRun(unsettled::decrementAndGet);
+                        },
+                        content.length,
+                        _ -> then.run())
+                .send();
     }
 
     /** An object that is there already counts as written. */
@@ -64,7 +85,7 @@ public final class StoreCalls {
     }
 
     /** Empty if it is missing or damaged, or can't be read although the store answers other calls. */
-    void getIfIntact(String name, Consumer<Optional<byte[]>> then) {
+    public void getIfIntact(String name, Consumer<Optional<byte[]>> then) {
         AtomicInteger reads = new AtomicInteger();
         AtomicInteger failed = new AtomicInteger();
         new Call<Optional<byte[]>>(
@@ -94,12 +115,14 @@ public final class StoreCalls {
     }
 
     public void delete(String name, Runnable then) {
-        new Call<>(() -> store.delete(name), 0, _ -> then.run()).send();
+        var call = new Call<>(() -> store.delete(name), 0, _ -> then.run());
+        call.mayHoldCutsUp = false;
+        call.send();
     }
 
-    /** Tries once. Only a store that has real folders has anything to do. */
-    public void dropFolder(String empty) {
-        var _ = store.delete(empty);
+    /** Tries once to delete an object, or an empty folder. */
+    public void drop(String name) {
+        var _ = store.delete(name);
     }
 
     private final class Call<T> {
@@ -115,6 +138,7 @@ public final class StoreCalls {
         private int sends;
         private int unanswered;
         private boolean keepsFailing;
+        private boolean mayHoldCutsUp = isArchive;
 
         Call(Supplier<CompletableFuture<T>> request, int bytes, Consumer<T> then) {
             this.request = request;
@@ -159,7 +183,7 @@ public final class StoreCalls {
             failures.note(why);
             if (request != null && wanted.getAsBoolean() && loop.nowMs() - startedMs >= LASTING_MS) {
                 keepsFailing = true;
-                failures.noteLasting(this, why);
+                failures.noteLasting(this, why, mayHoldCutsUp);
             }
         }
 

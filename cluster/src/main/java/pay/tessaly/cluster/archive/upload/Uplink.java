@@ -31,6 +31,9 @@ public final class Uplink {
     /** A cut takes several writes in a row, so a store that is slower than this makes it late by itself. */
     private static final long SLOW_MS = 500;
 
+    /** How long the cuts may take to catch up after the store's trouble. A call that hung is repeated only after ten seconds. */
+    private static final long CATCH_UP_MS = 15_000;
+
     /**
      * How far the archive is with a shard that this node leads.
      *
@@ -103,7 +106,7 @@ public final class Uplink {
             first.view().health().fail(HEALTH_CHECK, problem);
         }
         if (!problem.isEmpty()
-                || !failures.lasting().isEmpty()
+                || failures.mayHoldCutsUp()
                 || log.waitedMs(first.loop().nowMs()) > SLOW_MS) {
             failedMs = first.loop().nowMs();
         }
@@ -159,15 +162,18 @@ public final class Uplink {
 
     /** Calls from one loop, which end when they are no longer wanted or the archive is turned off. */
     public StoreCalls calls(Loop loop, BooleanSupplier wanted) {
-        return callsTo(setting.url(), loop, wanted);
+        return callsTo(setting.url(), true, loop, wanted);
     }
 
-    StoreCalls callsTo(String url, Loop loop, BooleanSupplier wanted) {
-        return new StoreCalls(loop, stores.apply(url), () -> !closed && wanted.getAsBoolean(), lease, spare, failures);
+    StoreCalls callsTo(String url, boolean isArchive, Loop loop, BooleanSupplier wanted) {
+        return new StoreCalls(
+                loop, stores.apply(url), isArchive, () -> !closed && wanted.getAsBoolean(), lease, spare, failures);
     }
 
-    boolean hasFailedSince(long sinceMs) {
-        return failedMs >= sinceMs;
+    /** Whether the store's trouble explains that the last cut is this old. Trouble that only this node has stops no other's uploads. */
+    boolean excusesCutOf(long cutMs, long nowMs) {
+        return failedMs >= Math.max(cutMs, nowMs - CATCH_UP_MS)
+                && !first.view().health().isImpaired();
     }
 
     boolean isStuck(long nowMs) {

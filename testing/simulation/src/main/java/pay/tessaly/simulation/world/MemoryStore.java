@@ -3,6 +3,7 @@ package pay.tessaly.simulation.world;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -36,6 +37,8 @@ public final class MemoryStore {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
     private Predicate<String> unreachableFrom = _ -> false;
     private Predicate<String> unwritable = _ -> false;
+    private Predicate<String> heldBack = _ -> false;
+    private final List<Runnable> heldWrites = new ArrayList<>();
     private Predicate<String> unmountedAt = _ -> false;
     private Predicate<String> unlisted = _ -> false;
     private boolean showsPage;
@@ -100,6 +103,16 @@ public final class MemoryStore {
     public Runnable refuseWrites(Predicate<String> names) {
         unwritable = names;
         return () -> unwritable = _ -> false;
+    }
+
+    /** These writes are on their way, unanswered, until what this returns is run. */
+    public Runnable holdWrites(Predicate<String> names) {
+        heldBack = names;
+        return () -> {
+            heldBack = _ -> false;
+            heldWrites.forEach(Runnable::run);
+            heldWrites.clear();
+        };
     }
 
     /** As behind a proxy. */
@@ -234,6 +247,11 @@ public final class MemoryStore {
     }
 
     private <T> CompletableFuture<T> write(String client, String name, Supplier<T> effect) {
+        if (heldBack.test(name)) {
+            CompletableFuture<T> answer = new CompletableFuture<>();
+            heldWrites.add(() -> answer.complete(effect.get()));
+            return answer;
+        }
         return unwritable.test(name)
                 ? CompletableFuture.failedFuture(
                         new StoreException(StoreException.Kind.UNAVAILABLE, "the store is full"))

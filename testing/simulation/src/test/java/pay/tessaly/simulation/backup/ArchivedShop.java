@@ -20,6 +20,9 @@ import tools.jackson.databind.JsonNode;
 
 /** What the tests of a troubled archive share: a shop, its store, and an operator. */
 abstract class ArchivedShop {
+    static final String ORDER = """
+    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""";
+
     final Shop shop = new Shop();
     final World world = shop.world;
     final Timeline time = world.time();
@@ -99,8 +102,19 @@ abstract class ArchivedShop {
     }
 
     void orderAt(Machine machine, String id) {
-        world.client().call(machine, "PUT", "/v1/checkouts/" + id, """
-    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""", _ -> {});
+        world.client().call(machine, "PUT", "/v1/checkouts/" + id, ORDER, _ -> {});
+    }
+
+    void leaveLeaderless(int shard) {
+        world.wires()
+                .censorWith((_, _, packet) -> Censor.without(
+                        packet, message -> message.type() == Message.Type.PEER && message.target() == shard));
+    }
+
+    void loseAllAndStandBy() {
+        world.machines().forEach(Machine::destroy);
+        world.wires().censorWith((_, _, packet) -> packet);
+        operator.start(operator.takeOver(() -> {}), 3);
     }
 
     void restartAll() {

@@ -43,8 +43,6 @@ import pay.tessaly.simulation.world.Timeline;
 /** A store that is down, slow, shared or wrong costs time, and never an answer or the cluster. */
 class TroubledStoreTest extends ArchivedShop {
     private static final long MINUTE_MS = 60_000;
-    private static final String ORDER = """
-    {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""";
 
     @BeforeEach
     void archiveASale() {
@@ -456,7 +454,6 @@ class TroubledStoreTest extends ArchivedShop {
     }
 
     @Test
-    @ExpectedToFail("damaged-head-fails-take-over-after-seal")
     void aHeadThatIsDamagedAfterItsProcessHasEndedIsMended() {
         List<String> heads = List.copyOf(objectsIn("/head/"));
         world.machines().forEach(Machine::kill);
@@ -475,18 +472,6 @@ class TroubledStoreTest extends ArchivedShop {
         work.run();
         time.passMs(10_000);
         loseAllAndStandBy();
-    }
-
-    private void leaveLeaderless(int shard) {
-        world.wires()
-                .censorWith((_, _, packet) -> Censor.without(
-                        packet, message -> message.type() == Message.Type.PEER && message.target() == shard));
-    }
-
-    private void loseAllAndStandBy() {
-        world.machines().forEach(Machine::destroy);
-        world.wires().censorWith((_, _, packet) -> packet);
-        operator.start(operator.takeOver(() -> {}), 3);
     }
 
     @Test
