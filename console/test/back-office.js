@@ -181,7 +181,10 @@ export function backOfficeTests() {
 
     await api("PUT", "/v1/sandbox", { weather: "outage" });
     await start(/Pay CHF\s10\.00 to 1 seller/);
-    await see(/Waits for the gateway's answer to 1 payout, CHF\s10\.00 in all/);
+    await see(/CHF\s10\.00 for 1 seller is at the gateway or waits for its turn/);
+    await api("POST", "/v1/intake/payouts/pause");
+    await see("Starts no later part while new payouts are paused");
+    await api("POST", "/v1/intake/payouts/resume");
     await api("PUT", "/v1/sandbox", { weather: "healthy" });
     await row(/CHF\s10\.00 Held held/).waitFor();
   });

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { alter } from "./health.js";
 import { agree, api, closed, page, press, see, sell, simulate, until, visit } from "./browser.js";
 
 /** @param {string} id */
@@ -89,6 +90,10 @@ export function remainderTests() {
     await visit("sellers/gifted");
     await review("Pay out JOD", "Amount in JOD", "5", /A payout above JOD\s1\.000 overdraws the gateway/);
     await review("Pay out JOD", "Amount in JOD", "JD 1.250", /Pay out JOD\s1\.250/);
+    // A retired gateway's money is in the trial balance, and not in what is available.
+    await alter("/v1/payout-run-preview?currency=JOD", (preview) => (preview.available = 250));
+    await review("Pay out JOD", "Amount in JOD", "5", /A payout above JOD\s0\.250 overdraws the gateway/);
+    await page.unrouteAll({ behavior: "wait" });
   });
 
   test("remainder: a key's limit is a sum of money", async () => {

@@ -1,7 +1,7 @@
 // Everything that moves money.
 
 /** @import { Field } from "./dialog.js" */
-/** @import { Amount, Checkout, Leg, Refund, Run, Tally, Timeline, Transfer, TrialBalance } from "./types.js" */
+/** @import { Amount, Checkout, Leg, Refund, Run, Tally, Timeline, Transfer } from "./types.js" */
 import { atMost, minorUnits, spelledOut } from "./amounts.js";
 import { call, get, session, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
@@ -193,11 +193,8 @@ const SHORT_OF_FUNDS = "The gateway holds less than the sellers are due, as it d
 function coverNotice(amount, currency) {
   const place = h("div");
   const fill = async () => {
-    /** @type {{currencies: TrialBalance[]}} */
-    const { currencies } = await get("/v1/trial-balance");
-    const held = (currencies.find((each) => each.currency === currency)?.accounts ?? [])
-      .filter(({ account }) => ["gateway:clearing", "seller:*:in_transit", "platform:refunds_due"].includes(account))
-      .reduce((sum, { balance }) => sum - BigInt(balance), 0n);
+    /** @type {{available: Amount}} */
+    const { available: held } = await get(url`/v1/payout-run-preview?currency=${currency}`);
     if (amount > 0 && held < amount) {
       place.append(
         notice("warn", `A payout above ${money(held > 0 ? held : 0, currency)} overdraws the gateway`, SHORT_OF_FUNDS),

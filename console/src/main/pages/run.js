@@ -27,12 +27,15 @@ export const readPaused = async () => /** @type {{payouts: string}} */ (await ge
 export function whyWaiting(run, paused) {
   const { status, finished_at, on_hold, pending, currency, accounts = 0, examined = 0 } = run;
   const hasMore = status === "running" && examined < accounts;
+  // What is pending may be a later part of a divided payout, which has yet to start.
+  const mayStartMore = hasMore || (status === "running" && Boolean(pending?.count));
+  const waits = hasMore ? "Waits because" : "Starts no later part while";
   const reasons = [
-    hasMore && paused && "Waits because new payouts are paused",
-    hasMore && on_hold && "Waits because all payouts are held",
+    mayStartMore && paused && `${waits} new payouts are paused`,
+    mayStartMore && on_hold && `${waits} all payouts are held`,
     hasMore && run.gateway_retired && "Waits because its gateway is retired",
     pending?.count &&
-      `Waits for the gateway's answer to ${plural(pending.count, "payout")}, ${money(pending.amount, currency)} in all`,
+      `${money(pending.amount, currency)} for ${plural(pending.count, "seller")} is at the gateway or waits for its turn`,
   ].filter((reason) => typeof reason === "string");
   const working = hasMore ? `Has examined ${count(examined)} of ${plural(accounts, "account")}` : "Is adding up";
   return finished_at ? [] : reasons.length ? reasons : [working];
