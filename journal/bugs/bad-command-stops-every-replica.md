@@ -18,7 +18,11 @@ The directory's state is small and immutable. So its leader now applies each cal
 
 **Test.** `BadCommandTest` and `FailingStateMachineTest`.
 
-**What has no fix: a shard of payments stops,** if all its replicas halt, until a build that can read the command runs. A replica can't tell a command that nobody can read from one that only it misreads, and a command may have changed the state before it fails. Skipping could then lose a commit unseen.
+**What is open: a shard of payments stops,** if all its replicas halt, until a build that can read the command runs. A replica can't tell a command that nobody can read from one that only it misreads, and a command may have changed the state before it fails. Skipping could then lose a commit unseen.
 
-We worked through a skip that all the replicas agree on, each going back to its checkpoint first. It is unsound. In one history no build ever read the command. In another the leader applied it and answered, all lost power before they wrote again, and they start on a build that misreads it.
-The disks are the same in both, and a skip loses a confirmed write in the second. Only the leader that proposed it, in the same run, knows that nobody was answered, and it can't know that each follower fails as well. No code was written for this. `FailingStateMachineTest.theShardGoesOn` is expected to fail.
+**What failed.** We let every replica skip a command that throws. The shard then went on. But nodes that restarted on a build which misread a confirmed hold skipped it in their replay, and it read 404.
+
+A skip that all the replicas agree on, each going back to its checkpoint first, does no better. In one history no build ever read the command. In another the leader applied it and answered, all lost power before they wrote again, and they start on a build that misreads it.
+The disks are the same in both, and a skip loses a confirmed write in the second. Only the leader that proposed it, in the same run, knows that nobody was answered, and it can't know that each follower fails as well. A void that only that leader may write was not built. Followers would have to take back a command that they may have applied, and the shard would still halt if that leader died first, or if only a replay failed.
+
+`FailingStateMachineTest.theShardGoesOn` is expected to fail, and `butNotWithoutACommandThatAnEarlierRunHasConfirmed` is the other history.

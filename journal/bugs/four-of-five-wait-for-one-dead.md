@@ -6,7 +6,7 @@
 
 **Why it stays.** In another history the fifth was cut off, and the three took the dead one back, committed with it, and returned on old copies. All four see the same in both, so a rule that serves in the first loses writes in the second.
 
-**What failed.** We let one running replica's word excuse the dead node. The four then served, and in the other history a confirmed hold read 404 though the silent node had it. [The gateway's feed](all-old-disks-deny-sales.md) has no row for a hold.
+**What failed.** We let one running replica's word excuse the dead node. The four then served, and in the other history a confirmed hold read 404 though the silent node had it. [The gateway's feed](all-old-disks-deny-sales.md) has no row for a hold. Skipping the dead node after 15 s lost the same hold.
 
 Taking a node back only with the consent of all that are in would part the histories. But a node that returned after another had died could then never count, and a shard of five would stop with three alive.
 With a synchronous archive, the four serve by themselves.

@@ -101,6 +101,26 @@ class OpenOutagesTest {
         assertThat(getsALeader()).isTrue();
     }
 
+    /** The two see what they would after a plain blackout. So no rule can pass both. */
+    @Test
+    void butNotIfOneOfThemLacksWhatItConfirmedWithTheThird() {
+        Machine old = world.machine("n0");
+        Machine lagging = world.machine("n2");
+        time.passMs(10_000);
+        Runnable heal = FalseDeath.of(lagging, world);
+        time.passMs(2000);
+        MemoryDisk copy = old.disk().copy();
+        world.client().await(() -> old, "PUT", SALE + "?wait=9&until=authorized", RolledBackTest.HOLD);
+        world.machines().forEach(Machine::cutPower);
+        old.replaceDisk(copy);
+        heal.run();
+        List.of(old, lagging).forEach(Machine::start);
+        time.passMs(60_000);
+        world.machine("n1").start();
+
+        assertThat(world.client().await(() -> old, "GET", SALE, "").status()).isEqualTo(200);
+    }
+
     @Test
     @ExpectedToFail(value = "four-of-five-wait-for-one-dead", withExceptions = AssertionError.class)
     void fourOfFiveServeAfterThreeHaveCrashed() {

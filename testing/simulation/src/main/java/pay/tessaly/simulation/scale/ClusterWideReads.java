@@ -16,12 +16,17 @@ import pay.tessaly.simulation.world.World;
 public record ClusterWideReads(World world, boolean thenWithoutAZone) implements Scenario {
     private static final long LIMIT_MS = 5000;
 
+    /** Two heartbeats of a thousand nodes. A shard whose new leader a node has yet to hear of is read directly. */
+    private static final long NEWS_MS = 4000;
+
     /** Its usual peers and the tree's branches. Some requests also call each ledger shard's leader. */
     private static final int MAX_PEERS = 40;
 
     @Override
     public void inspect() {
         Rest.await(world);
+        Violation.unless(world.time().passUntil(world::areLeadersInPlace, 60_000), "the leaders don't return");
+        world.time().passMs(NEWS_MS);
         String now = check("/v1/events?after=now").body().path("next").asString();
         check("/v1/events?after=" + now);
         for (String target :
