@@ -12,8 +12,17 @@ what is lost. That also makes the second copies after an upgrade, a take-over or
 **Not chosen.** Evicting only what a backup has: the cluster can't know that the backup still exists, and nothing could put its records back. Requiring a second store: that would stop the eviction of every cluster that has one, until its disks filled.
 So with one store, the loss of that whole store still takes the evicted checkouts with it.
 
-**An attempt that failed.** A build refused `keep-local` without a second store. The regression script `split-counts-evicted-sales-twice` then couldn't run, since it evicts with one store, as the manual of 0.5 allows. Evicting nothing would fail it too.
-Left to try: each replica keeps a share of the old segments. That gives up a third of the saving, and rebuilds and restores would have to fetch their share.
+**Two attempts that failed.** A build refused `keep-local` without a second store. The regression script `split-counts-evicted-sales-twice` then couldn't run, since it evicts with one store, as the manual of 0.5 allows. Evicting nothing would fail it too.
+
+Whatever outlives the only store must be on the nodes' disks. So a second build had one follower of each shard evict nothing. In the simulation, the store was then emptied and the archive replaced:
+
+| Before the store's loss | The oldest checkout afterwards |
+| --- | --- |
+| Nothing | Unreadable, since the leader copies only its own history |
+| Nothing, but leaders were then killed until that follower led | Readable, and the new archive came on |
+| That follower had been rebuilt on an empty disk, and then led | Unreadable, since its peers had given it only outlines |
+
+To complete it, every rebuild and move would have to bring the whole history back from the store. And that follower's disk would grow without the limit that `keep-local` is there to set, so disks that were sized by it would fill.
 
 **Cost.** Evicted history takes twice the room in the store, and each replica reads it back twice.
 

@@ -16,8 +16,10 @@ A mistyped key passed for a revoked one, since a gateway refuses both. Nodes now
 **What is left.** A volume's snapshot or a provider's replica keeps those times. It equals the store of a cluster that was lost when it was taken, so [the same proof](archive-tail-loss-is-unseen.md) holds, unless a payment of the old nodes is in the feed.
 `promote` refuses to guess if the archive's last write is over ten minutes old, so only a younger one passes.
 
-**An attempt that failed.** A build made that limit zero, which ends the bug by refusing every plain `promote` of a lost cluster. The regression script `standby-confirms-what-a-restore-drops`, which follows the manual's three steps, then got no promotion.
-Left to try: ask the old nodes' addresses whether they still serve. That would find only those that can be reached.
+**Two attempts that failed.** A build made that limit zero, which ends the bug by refusing every plain `promote` of a lost cluster. The regression script `standby-confirms-what-a-restore-drops`, which follows the manual's three steps, then got no promotion.
+
+In a second build the take-over dialled the old nodes once its seal was 15 s old, and `promote` refused to guess if two still listened. The test below still failed, since its old nodes pay and are then lost. Nodes that the operator can't reach look the same.
+It also refused 2 of the 19 seeds of the take-over suites, whose store was the true one: a node that is frozen or lacks the store is fenced, but listens like one that pays.
 
 A key that the old nodes got after the backup is known only to the operator, so nothing can check its spelling. Nor can the keys on record be read under another cluster secret.
 
