@@ -25,5 +25,4 @@ Its record of 51,870 calls passed, once a bug of 0.5.0 from before the feature l
 Models found these by reading, or saw them once. None has a test.
 
 - After a restart, a retired gateway's feed may be skipped because its identity isn't proved yet.
-- A gateway that took only two captures a second was given 200 at once, and 89 were late.
 - On a build from just after 40d8aa5d, four of 4,138 fresh seeds failed: `failover` 7300026, `lost-owner` 7300004, `lost-orders` 7300025 and `nodes-1000` 7300000. None was about money.

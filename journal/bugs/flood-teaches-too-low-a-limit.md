@@ -10,4 +10,4 @@
 
 **Cost.** One more short burst of refused calls, if the first limit was right.
 
-**Test.** `RareSeedsTest.aBurstOfCapturesKeepsNoCheckoutOut`.
+**Tests.** `RatekeeperTest.aLimitThatAFloodHasTaughtTooLowIsSoonRaised` scripts the cause, and `RareSeedsTest.aBurstOfCapturesKeepsNoCheckoutOut` plays the seed.

@@ -13,7 +13,7 @@ That operation has no row, and no read shows it before S + 30 s. Money is to mov
 | --- | --- |
 | Trust [the feed](new-leader-trusts-lagging-search.md) in place of the wait | It has no pending operations |
 | Trust a canary that was made after the 500 | It gives up the margin for a search that lags unevenly, and an idle gateway has none |
-| Don't outwait the copy that got the 500 | Saves 4 s of 6, and gives up the margin for a held-up copy whose key is dropped |
+| Don't outwait the copy that got the 500 | Saves 4 s, which still leaves S + 30 s. It also gives up the margin for a held-up copy whose key is dropped, or whose 500 was another call's |
 | Send nothing, and take a new key 34 s after the crash | A request that is held up for over 30 s would pay twice |
 | Count from a saved time, such as when the call opened | That bounds only the copies from before the crash. The new leader's own may be the one that ran |
 | Have the 500 name its key and its age | It would tell the two runs apart, and end this for adapters that did so. Closing the key changes the protocol as much, and needs no wait at all, so that was built in its place |

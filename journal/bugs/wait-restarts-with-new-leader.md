@@ -10,4 +10,7 @@
 last state that a leader gave it, since nobody can vouch for a later one. The cost is that a leader which is that late
 with its answer isn't waited for either.
 
-**Test.** `aWaitEndsOnTimeThoughItsShardHasLostItsLeader`. `LeaderChangeTest` hands over at ten moments of the wait. Without the fix nine were late, and the last two answered `pending` after 9.1 s.
+That answer still came just over a second late in 4 seeds of 10. We first shortened the 0.9 s to 0.85, which only hid the cause: the request paused 100 ms
+before it would ask again, although its wait was over. That pause now ends with the wait, and the 0.9 s are back.
+
+**Test.** `aWaitEndsOnTimeThoughItsShardHasLostItsLeader`, on ten seeds. `LeaderChangeTest` hands over at ten moments of the wait. Without the fix nine were late, and the last two answered `pending` after 9.1 s.

@@ -12,6 +12,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -213,9 +214,14 @@ final class SagaCall<S extends Saga> {
                             switch (answer) {
                                 case Answer.Ok _ -> onSaga(Exchange.open(answer));
                                 case Answer.Refused refused when refused.overloaded() -> show(saga);
-                                default -> reactor.loop().schedule(RETRY_MS, () -> exchange.run(() -> awaitFrom(saga)));
+                                default -> awaitAgain(saga);
                             }
                         }));
+    }
+
+    private void awaitAgain(S saga) {
+        Loop loop = exchange.reactor().loop();
+        loop.schedule(Math.clamp(deadlineMs - loop.nowMs(), 0, RETRY_MS), () -> exchange.run(() -> awaitFrom(saga)));
     }
 
     private void show(S saga) {

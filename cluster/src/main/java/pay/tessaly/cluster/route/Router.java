@@ -35,7 +35,7 @@ public final class Router {
     private static final long OVERDUE_MS = 800;
 
     /** Longer than {@link #OVERDUE_MS}, so that a silent leader is noticed first. */
-    private static final long WAIT_GRACE_MS = 850;
+    private static final long WAIT_GRACE_MS = 900;
 
     private static final long SWEEP_MS = 20;
 

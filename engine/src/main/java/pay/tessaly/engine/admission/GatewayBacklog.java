@@ -39,6 +39,7 @@ final class GatewayBacklog {
     private final List<DecayingRate> settled = rateOfEach(1000);
     private final List<DecayingRate> sent = rateOfEach(1000);
     private final DecayingRate peakSettled = new DecayingRate(100_000);
+    private final DecayingRate peakCaptured = new DecayingRate(100_000);
     private double latencyS;
     private double callsPerCheckout = 5;
     private int checkoutsSeen;
@@ -58,6 +59,7 @@ final class GatewayBacklog {
         List.of(reserved, settled, sent).forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
         peakSettled.pass(hasOverdueCalls() ? 0 : elapsedMs);
+        peakCaptured.pass(hasOverdueCalls() ? 0 : elapsedMs);
     }
 
     void add(CallCounts counts) {
@@ -77,6 +79,8 @@ final class GatewayBacklog {
                     / Math.max(AVERAGE_OVER_CALLS, answered);
         }
         peakSettled.set(Math.max(peakSettled.perS(), settledPerS));
+        peakCaptured.set(Math.max(
+                peakCaptured.perS(), settled.get(Priority.CAPTURE.ordinal()).perS()));
     }
 
     void reserve(Priority lane, double calls) {
@@ -148,6 +152,10 @@ final class GatewayBacklog {
         return Math.max(0, totals.get(ACTIVE, lane) - young.get(lane.ordinal()).count());
     }
 
+    void noteTaken(Priority lane) {
+        taken.get(lane.ordinal()).add(1);
+    }
+
     boolean takesNothing(Priority lane) {
         return taken.get(lane.ordinal()).count() == 0;
     }
@@ -159,8 +167,9 @@ final class GatewayBacklog {
      */
     double roomAtPace(Priority lane, double waitS, double firstCalls) {
         double withinS = latencyS + waitS;
-        // Only transfers have limits of their own, so any call's pace speaks for the rest.
-        double trusted = Math.max(firstCalls, lane.isTransfer() ? 0 : peakPerS() * withinS);
+        // In an outage no capture can show a pace, so that of any calls stands in.
+        DecayingRate peak = isOut(lane) && takesNothing(lane) ? peakSettled : peakCaptured;
+        double trusted = Math.max(firstCalls, lane == Priority.CAPTURE ? peak.perS() * withinS : 0);
         double shown = settled.get(lane.ordinal()).perS() * withinS;
         return Math.max(Math.min(trusted, MIN_PACE_PER_S * withinS), shown) - calls(lane, totals.get(ACTIVE, lane));
     }

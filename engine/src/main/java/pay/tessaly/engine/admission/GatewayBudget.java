@@ -185,6 +185,12 @@ public final class GatewayBudget {
         }
     }
 
+    /** The gateway has a call of this lane in hand, so that the lane is slow and not out. */
+    public synchronized void heardStillRunning(Priority lane, long nowMs) {
+        advance(nowMs);
+        backlog.noteTaken(lane);
+    }
+
     synchronized boolean isOwnerless(long nowMs) {
         return nowMs - OWNERLESS_MS > heardMs;
     }
@@ -205,6 +211,9 @@ public final class GatewayBudget {
             Priority.ALL.forEach(lane -> reported.add(count, lane, Math.round(reading(count, lane))));
         }
         adopt(next);
+        Priority.OPERATIONS.stream()
+                .filter(lane -> next.total().get(Count.SETTLED, lane) > 0)
+                .forEach(backlog::noteTaken);
         tokens.take(lease.isScarce() && tokens.hasToken() ? place : 0);
         return reported;
     }
@@ -291,6 +300,10 @@ public final class GatewayBudget {
             }
             Room room = room(work, allowedS);
             if (room.calls <= 0) {
+                // Only an owner can tell it that the lane is serving the other nodes first, and isn't out.
+                if (room.why == Shortage.PACE_NOT_SHOWN && backlog.takesNothing(work.lane) && isOwnerless(nowMs)) {
+                    findOwner.run();
+                }
                 return room.why;
             }
             // Its own calls may take as long again, or a large order would never fit.
@@ -452,10 +465,13 @@ public final class GatewayBudget {
         return busy > 0 ? busy : lease.nodes();
     }
 
-    /** For checkouts, a limit on the whole gateway says more. */
+    /** For checkouts, a limit on the whole gateway says more. But none is learned below a floor, and captures can't be left unsent. */
     private boolean isSlow(Priority lane) {
-        return Double.isFinite(lease.of(lane).capacityPerS())
-                && (lane.isTransfer() || !lease.whole().isOn());
+        double perS = lease.of(lane).capacityPerS();
+        return Double.isFinite(perS)
+                && (lane.isTransfer()
+                        || !lease.whole().isOn()
+                        || (lane == Priority.CAPTURE && perS < RateController.MIN_PER_S));
     }
 
     /** Without a limit, a crowd is bounded by the rate at the last burst of refusals, and by that at which its trial was refused or queued. */

@@ -60,6 +60,10 @@ public final class GatewayScheduler {
     private final Meters meters;
     private final Set<InFlightCall> unknown = new HashSet<>();
     private final Set<InFlightCall> polled = new HashSet<>();
+
+    /** Those that the gateway has said are still running. */
+    private final Set<InFlightCall> outlasting = new HashSet<>();
+
     private final CallCounts counts = new CallCounts();
     private GatewayHealth.Sightings seen = new GatewayHealth.Sightings();
     private long keyTtlMs;
@@ -227,23 +231,36 @@ public final class GatewayScheduler {
             refused(inFlightCall, retryAfterMs, first);
         } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
-            move(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
+            // Only its next request tells a queue from an outage.
+            if (!(first && mayBeQueuedThere(inFlightCall))) {
+                setAside(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
+            }
         } else if (gatewayResult == GatewayResult.Nothing.STILL_RUNNING) {
-            if (inFlightCall.state == State.OVERDUE) {
+            boolean isNews = false;
+            if (mayBeQueuedThere(inFlightCall) && !inFlightCall.isOver()) {
+                isNews = outlasting.add(inFlightCall);
+                budget.heardStillRunning(serviceOf(inFlightCall), loop.nowMs());
+            }
+            if (inFlightCall.state == State.OVERDUE || (isNews && !first)) {
                 timeouts.outlasted(inFlightCall.kind);
             }
-            move(inFlightCall, mayBeQueuedThere(inFlightCall) ? State.ACTIVE : State.WAITING);
+            setAside(inFlightCall, State.WAITING);
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
             counts.add(Count.ANSWERED, serviceOf(inFlightCall), 1);
             counts.add(Count.ANSWER_MS, serviceOf(inFlightCall), tookMs);
             if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
-                move(inFlightCall, State.WAITING);
+                setAside(inFlightCall, State.WAITING);
             } else if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION) {
                 authorized += decided.succeeded() ? 1 : 0;
                 declined += decided.succeeded() ? 0 : 1;
             }
         }
+    }
+
+    /** One that waits in the adapter's queue keeps its place, even if a look-up shows it as pending. */
+    private void setAside(InFlightCall inFlightCall, State as) {
+        move(inFlightCall, mayBeQueuedThere(inFlightCall) && outlasting.contains(inFlightCall) ? State.ACTIVE : as);
     }
 
     /** A refund or payout that is still running may wait for the adapter's own limiter. After a minute it counts as stuck. */
@@ -381,6 +398,7 @@ public final class GatewayScheduler {
         counts.add(inFlightCall.state, serviceOf(inFlightCall), -1);
         if (wasUnknown) {
             unknown.remove(inFlightCall);
+            outlasting.remove(inFlightCall);
         }
         if (inFlightCall.isPending()) {
             polled.remove(inFlightCall);

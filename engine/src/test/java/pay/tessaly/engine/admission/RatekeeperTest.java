@@ -180,6 +180,20 @@ class RatekeeperTest {
     }
 
     @Test
+    void aLimitThatAFloodHasTaughtTooLowIsSoonRaised() {
+        while (!lease.limitsAny()) {
+            lease = report(100, 96);
+        }
+        assertThat(lease.whole().perS()).isLessThan(20);
+        nextLease = lease;
+        tokens = 0;
+
+        run(200, 50, 0, 3);
+
+        assertThat(run(200, 50, 0, 2).acceptedPerS()).isGreaterThan(40);
+    }
+
+    @Test
     void aRealLimitStandsAfterAnOutage() {
         run(400, 0, 0, 15);
         run(400, 100, 0, 20);

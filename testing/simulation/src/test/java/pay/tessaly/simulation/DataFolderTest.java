@@ -62,7 +62,6 @@ class DataFolderTest {
                 .isEqualTo(409);
 
         world.gateway().intercept(_ -> null);
-        world.gateway().setWeather(Weather.INSTANT);
         world.time().passMs(30_000);
         for (int number = 0; number < OPEN; number++) {
             assertThat(status(world, "/v1/checkouts/open-" + number)).isEqualTo("completed");
@@ -152,12 +151,25 @@ class DataFolderTest {
         stored.writeInto(RELEASES);
     }
 
-    /** The gateway is a new one, and no write reaches it. No request of the open checkouts had reached the old one. */
+    /**
+     * The gateway is a new one, and no write reaches it. No request of the open checkouts had reached the old one. At first nothing
+     * reaches it, and without its feed nobody can vouch that the folders are the newest.
+     */
     private static World startOn(Path release) throws IOException {
         World world = new World(new Timeline(2, null), SHAPE);
-        world.gateway().intercept(request -> request.method().equals("GET") ? null : Response.NO_ANSWER);
+        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
         world.time().passMs(60_000);
         StoredFiles.read(release).startOnDataFolders(world);
+        for (Machine asked : world.machines()) {
+            List<Reply> replies = new ArrayList<>();
+            world.client().call(asked, "GET", "/v1/checkouts/done-0", "", replies::add);
+            world.client().call(asked, "GET", "/v1/accounts/platform:fees?currency=USD", "", replies::add);
+            world.time().passMs(5000);
+            assertThat(replies).map(Reply::status).containsExactly(503, 503);
+        }
+
+        world.gateway().setWeather(Weather.INSTANT);
+        world.gateway().intercept(request -> request.method().equals("GET") ? null : Response.NO_ANSWER);
         return world;
     }
 

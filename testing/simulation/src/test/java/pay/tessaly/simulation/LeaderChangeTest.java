@@ -115,9 +115,10 @@ class LeaderChangeTest {
         assertThat(writeMs(behind)).isLessThan(2000);
     }
 
-    @Test
-    void aWaitEndsOnTimeThoughItsShardHasLostItsLeader() {
-        found(1, 3, 1 << 20);
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aWaitEndsOnTimeThoughItsShardHasLostItsLeader(long seed) {
+        found(seed, 3, 1 << 20);
         Machine asked = heir();
         List<Reply> replies = new ArrayList<>();
         world.client().call(asked, "PUT", "/v1/checkouts/c?wait=5", HOLD, replies::add);

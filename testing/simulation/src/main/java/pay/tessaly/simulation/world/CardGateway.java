@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.gateway.HttpGateway;
@@ -48,6 +49,7 @@ public final class CardGateway implements Surroundings {
 
     private Function<Request, @Nullable Response> interceptor = _ -> null;
     private BiFunction<Request, Response, Response> rewriter = (_, answer) -> answer;
+    private ToLongFunction<Request> answerHeldMs = _ -> 0;
     private long interceptedDelayMs;
     private long turnUs;
     private long nextTurnUs;
@@ -74,7 +76,9 @@ public final class CardGateway implements Surroundings {
                 nextTurnUs = Math.max(time.nowUs(), nextTurnUs + turnUs);
                 time.afterUs(nextTurnUs - time.nowUs(), () -> rules.handle(request, respond));
             } else if (instead == null) {
-                rules.handle(request, respond);
+                long heldMs = answerHeldMs.applyAsLong(request);
+                rules.handle(
+                        request, heldMs <= 0 ? respond : answer -> time.afterMs(heldMs, () -> respond.accept(answer)));
             } else if (interceptedDelayMs > 0) {
                 time.afterMs(interceptedDelayMs, () -> respond.accept(instead));
             } else {
@@ -157,6 +161,11 @@ public final class CardGateway implements Surroundings {
     /** From now on it takes so many calls a second, and lets the rest wait their turn. */
     public void queueBeyond(int perS) {
         turnUs = 1_000_000 / perS;
+    }
+
+    /** From now on a request runs at once, and its answer is kept back for this long. */
+    public void holdAnswers(ToLongFunction<Request> heldMs) {
+        answerHeldMs = heldMs;
     }
 
     public void delayIntercepted(long delayMs) {

@@ -130,10 +130,14 @@ abstract class ShopWorld {
     }
 
     final void takeOneRefundEvery(long everyMs, Predicate<Request> mayWin) {
+        takeOneEvery("/v1/refunds", everyMs, mayWin);
+    }
+
+    final void takeOneEvery(String target, long everyMs, Predicate<Request> mayWin) {
         long[] nextMs = {0};
         answer(
                 request -> {
-                    if (!request.target().equals("/v1/refunds")) {
+                    if (!request.target().equals(target)) {
                         return false;
                     }
                     boolean tooSoon = !mayWin.test(request) || time.nowMs() < nextMs[0];
