@@ -1,6 +1,6 @@
 # take-over-backlog-refuses-sales
 
-**Found by** the take-over drill. **Fixed, but for the backlog's first seconds.**
+**Found by** the take-over drill.
 
 **How it showed.** Refusals lasted 85 s past the promotion, and `promote` gave up after 20 s on a slow feed.
 
@@ -20,7 +20,10 @@ Each row is one run of the simulation, on 3,000 captures beside 2,000 sales. In 
 
 "Sales first" wasn't kept, since a lasting overload of sales would then refuse every capture of goods that have shipped.
 
-**What is left.** Those 19 were all sent within about a second of the backlog's start. A new node assumes a pace until it has measured one, and let in two seconds' worth of captures. The shard's leader then refused whatever came behind them.
-The drill with two million checkouts wasn't repeated.
+**The first burst.** Those 19 were all sent within about a second of the backlog's start. A node lets a queue go 750 ms beyond its room, in case that is a stall, and a new node reckons that by a pace that it only assumes.
+So it let in two seconds' worth of captures, and the shard's leader refused whatever came behind them. A narrower [slow start](burst-of-captures-ends-late.md) didn't help: 26 sales were refused.
+Now captures that have half of the queue don't go beyond its room. No sale was refused in that run, or on ten other seeds.
 
-**Test.** `RecoverCommandTest.aPromotionWaitsForFeedsThatMakeProgress` and `TakeOverBacklogTest`, whose `andBesideItsFirstBurst` is expected to fail.
+**Cost.** A job of captures gets 429 sooner in a stall. The drill with two million checkouts wasn't repeated.
+
+**Test.** `RecoverCommandTest.aPromotionWaitsForFeedsThatMakeProgress` and `TakeOverBacklogTest`.

@@ -87,6 +87,11 @@ public final class PendingWrites {
         return ofNewPayments ? payments : captures;
     }
 
+    synchronized boolean hasRoom(long nowMs) {
+        advance(nowMs);
+        return waiting < room();
+    }
+
     public synchronized boolean admits(long nowMs) {
         advance(nowMs);
         double room = room();

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Violation;
@@ -22,15 +21,7 @@ class TakeOverBacklogTest extends ArchivedShop {
     private final List<Integer> refusedSales = new ArrayList<>();
 
     @Test
-    void newSalesAreTakenBesideItsRepeats() {
-        sellBesideIt();
-
-        assertThat(refusedSales).allMatch(sale -> sale < 400, "sent in the first two seconds");
-    }
-
-    @Test
-    @ExpectedToFail(value = "take-over-backlog-refuses-sales", withExceptions = AssertionError.class)
-    void andBesideItsFirstBurst() {
+    void newSalesAreTakenBesideItsFirstBurstAndItsRepeats() {
         sellBesideIt();
 
         assertThat(refusedSales).isEmpty();
