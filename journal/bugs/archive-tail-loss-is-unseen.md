@@ -16,6 +16,7 @@
 
 **Wrong guesses.** The head was first written four times a second, beside the log, and waiting for it was rejected for its latency. That left the last 250 ms unguarded.
 It also overlooked that a head is itself among the newest objects: with the heads gone too, any loss passed.
+The age was at first read only from the heads, so an archive of 0.5, which has none, passed at any age. It now goes by its log.
 And we held that an operator knows nothing that would help. They usually know when the cluster was lost.
 
 **What is left.** All nodes are lost, and the store is put back exactly as it was at a recent moment, heads and dates included. `promote` still finds the loss if the feeds show a payment from the missing time.
@@ -23,5 +24,5 @@ And we held that an operator knows nothing that would help. They usually know wh
 Take two runs. In one, the nodes are lost at time T. In the other they confirm a payout hold after T, are then lost, and the store goes back to T. The store and the gateway are the same in both, and the hold is gone from everywhere.
 Waiting brings no new fact. What remains is to refuse every plain `promote`, which is a limit of zero in place of ten minutes. [That was tried](take-over-from-copy-leaves-old-nodes-paying.md).
 
-**Test.** In `TroubledStoreTest`, `theLossOfTheNewestObjectsIsNoticed`, `soIsThatOfTheVeryLastThatWasConfirmed` and `aStoreThatGoesBackUnderAnIdleClusterIsMadeWholeAgain`. `CopiedArchiveTest` has the copies and the old snapshot.
+**Test.** In `TroubledStoreTest`, `theLossOfTheNewestObjectsIsNoticed`, `soIsThatOfTheVeryLastThatWasConfirmed` and `aStoreThatGoesBackUnderAnIdleClusterIsMadeWholeAgain`. `CopiedArchiveTest` has the copies and the old snapshot, and `ReleasedClusterTest` that of 0.5.
 `TroubledStoreTest.aStoreThatWentBackDoesNotPassForComplete` is expected to fail.

@@ -65,8 +65,17 @@ public record Source(
                 : epoch.lastObjects().mapToLong(LogObject::atMs).reduce(0, Math::max);
     }
 
-    /** The time of day at which a node last wrote to it, as each does every second. Empty if they ran release 0.5, or it is known to lack its end. */
+    /**
+     * The time of day at which a node last wrote to it. Each renews its head every second, and an idle leader of release 0.5, which had
+     * none, added to its log every five minutes. Empty if it is known to lack its end.
+     */
     public OptionalLong lastWrittenMs() {
-        return isComplete ? epoch.heads().mapToLong(LogObject::atMs).max() : OptionalLong.empty();
+        return isComplete
+                ? OptionalLong.of(epoch.heads()
+                        .mapToLong(LogObject::atMs)
+                        .filter(atMs -> atMs > 0)
+                        .max()
+                        .orElseGet(this::endMs))
+                : OptionalLong.empty();
     }
 }

@@ -64,6 +64,17 @@ class ReleasedClusterTest {
         assertGoesOn();
     }
 
+    @ParameterizedTest
+    @MethodSource("releases")
+    void butAsksWhetherALateTakeOverIsOfASnapshot(Path release) throws IOException {
+        world.store().objects().putAll(open(release).in("archive"));
+        world.time().passMs(600_000);
+        var operator = new ArchiveOperator(world);
+        operator.start(operator.takeOver(() -> {}), 3);
+
+        assertThat(operator.tryToPromote().text("code")).isEqualTo("may_be_copy");
+    }
+
     /** The store is empty, since a backup has the evicted history too. */
     @ParameterizedTest
     @MethodSource("releases")
