@@ -18,6 +18,14 @@ Now a manual checkout that the backup doesn't have as authorized needs its shop'
 | Undo the manual one too | The gateway has the same record if its shopper passed in time. Every such hold since the backup would be voided, though its goods may have shipped |
 | Put the deadline in the authorization's metadata | It counts from the gateway's answer, so the request can't have it. Not every adapter dates a pass, and a cancel has no deadline |
 
+**Open.** Until its shop decides, such a hold reads `authorized`, though the lost cluster may have shown it as `compensating`. Three builds tried to end that.
+
+| Build | Result |
+| --- | --- |
+| The lost cluster shows no cancel or timeout before its void | The open test still fails. The shop has then never heard of the timeout, and would confirm the late pass |
+| It reads `pending` until it is confirmed | Every honest hold since the backup goes back from `authorized` for as long. Two of three seeds of `lost-history` failed |
+| Its reads and repeats get 409 `hold_in_doubt` | The open test passes. But every honest manual order then gets a 409 when it is sent again, though it is booked, and a shop that takes that for a lost order places a second hold. Lists and events weren't covered. Taken out |
+
 **Cost.** One more call for each such hold, which reads `authorized` until its shop decides. A shopper who was at the bank's page during the backup and the restore must order again.
 
-**Tests.** In `UntracedTest`: `aChallengeThatTimedOutWithoutAVoidIsNotRevived`, `norIsAManualOneThatWasPassedSinceCaptured`, `norOneThatWasCanceledBeforeItsAuthorizationAnswered` and `aChallengeInTheBackupThatWasCanceledWithoutAVoidIsNotCharged`.
+**Tests.** In `UntracedTest`: `aChallengeThatTimedOutWithoutAVoidIsNotRevived`, `norIsAManualOneThatWasPassedSinceCaptured`, `norOneThatWasCanceledBeforeItsAuthorizationAnswered` and `aChallengeInTheBackupThatWasCanceledWithoutAVoidIsNotCharged`. `norDoesItReadAsAuthorized` is expected to fail.
