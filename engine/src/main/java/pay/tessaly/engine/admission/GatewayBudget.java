@@ -355,7 +355,7 @@ public final class GatewayBudget {
                 .orElse(0);
         double allPerS =
                 gateways.stream().mapToDouble(each -> each.sentPerS(work.lane)).sum();
-        gateways.forEach(each -> each.countOn(work, granted, allPerS));
+        gateways.forEach(each -> each.countOn(work, granted, allPerS, gateways.size() > 1));
         return granted;
     }
 
@@ -363,8 +363,10 @@ public final class GatewayBudget {
         return backlog.sentPerS(lane);
     }
 
-    private synchronized void countOn(Work work, int calls, double allPerS) {
-        backlog.reserve(work.lane, allPerS < 1 ? calls : calls * Lease.part(sentPerS(work.lane), allPerS));
+    /** @param isGuess they may all go elsewhere, so such counts don't add up, or they would stall the work whenever it changes gateways */
+    private synchronized void countOn(Work work, int calls, double allPerS, boolean isGuess) {
+        double here = allPerS < 1 ? calls : calls * Lease.part(sentPerS(work.lane), allPerS);
+        backlog.reserve(work.lane, isGuess ? Math.max(0, here - backlog.calls(work.lane, 0)) : here);
         if (work == Work.RUN) {
             runTokens.take(calls);
             grantedToRuns.add(calls);

@@ -1,5 +1,8 @@
 package pay.tessaly.simulation.backup;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -104,6 +107,47 @@ class RepeatedRunTest {
         assertThat(summary.path("status").asString() + ' ' + summary.at("/paid/amount"))
                 .isEqualTo("completed 1000");
         assertThat(shop.made(OperationType.PAYOUT)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "remade-run-omits-paid-sellers", withExceptions = AssertionError.class)
+    void andThoseOfARunThatIsCanceledAgain() {
+        shop.sell("first", "a");
+        shop.backUp();
+        run("monday");
+        shop.restoreAndPromote();
+        run("monday");
+        shop.steps.await("can_resume");
+        shop.steps.book();
+        shop.call("POST", "/v1/payout-runs/monday/cancel", "");
+        shop.steps.resume("{}");
+
+        assertThat(shop.world.client().get("/v1/payout-runs/monday").at("/paid/amount").asLong()).isEqualTo(1000);
+    }
+
+    /** The first making left a stored error under the key, for another amount. */
+    @Test
+    @ExpectedToFail(value = "remade-payment-sticks-on-stored-500", withExceptions = AssertionError.class)
+    void itsPayoutEndsThoughItsKeyIsRejectedAndOneCopyIsLost() {
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        int[] copies = {0};
+        shop.world.gateway().intercept(request -> {
+            if (request.target().equals("/v1/keys/close")) {
+                return new Response(404, Headers.JSON, new byte[0]);
+            }
+            if (!String.valueOf(request.headers().get("idempotency-key")).endsWith(":run-monday:1")) {
+                return null;
+            }
+            return ++copies[0] == 2 ? Response.NO_ANSWER : new Response(422, Headers.JSON, new byte[0]);
+        });
+
+        run("monday");
+        shop.world.time().passMs(100_000);
+
+        assertThat(shop.world.client().get("/v1/payout-runs/monday").path("status").asString()).isEqualTo("completed");
     }
 
     @Test
