@@ -152,7 +152,9 @@ public final class RunDriver {
         if (granted > 0) {
             propose(sweep.advance(granted, room > 0, read.elsewhere().withRetired(roster.retired()), shut));
         }
-        others.endStep();
+        if (granted == 0 || room == 0 || !takesTurns) {
+others.giveUp();
+}
         return granted > 0;
     }
 

@@ -10,10 +10,13 @@ import pay.tessaly.money.finance.Sweeps;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 
-/** What a run's steps know of the other ledger shards: their holdings, and whether it is this shard's {@link Sweeps.Turn}. A reading is made at the front of the queue, and serves one step. */
+/** What a run's steps know of the other ledger shards: their holdings, and whether it is this shard's {@link Sweeps.Turn}. A reading is made at the front of the queue, and serves the steps that follow it closely. */
 final class RunFunds {
     /** A reading that no step uses by then gives up its place in the queue. */
     private static final long USED_WITHIN_MS = 50;
+
+    /** The same for the shard whose turn it is. A step is small, so with a reading for each, distant nodes would set a run's pace. */
+    private static final long TURN_USED_WITHIN_MS = 300;
 
     private static final long ANY_AMOUNT = 1000 * Split.MAX_AMOUNT;
 
@@ -39,7 +42,7 @@ final class RunFunds {
     Reading read(Sweep sweep, boolean hasReadyParts, boolean takesTurns, long everyMs) {
 
         if (place != null && !place.hasKeptPlace()) {
-            endStep();
+            giveUp();
         }
         if (reactor.loop().nowMs() < dueMs || latest != null) {
             return latest;
@@ -56,9 +59,9 @@ final class RunFunds {
             dueMs = reactor.loop().nowMs() + (isOnTurn && takesTurns ? 0 : everyMs);
             if (latest != null) {
                 int number = ++readings;
-                reactor.loop().schedule(USED_WITHIN_MS, () -> {
+                reactor.loop().schedule(isOnTurn && takesTurns ? TURN_USED_WITHIN_MS : USED_WITHIN_MS, () -> {
                     if (number == readings) {
-                        endStep();
+                        giveUp();
                     }
                 });
             } else if (queues) {
@@ -81,8 +84,8 @@ final class RunFunds {
         return latest;
     }
 
-    /** Must follow each use of a reading, in the same task. */
-    void endStep() {
+    /** Gives the reading up, and its place in the queue. */
+    void giveUp() {
         if (place != null && latest != null) {
             latest = null;
             place.leaveWhen(() -> true);
