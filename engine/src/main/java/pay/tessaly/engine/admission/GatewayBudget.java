@@ -63,6 +63,10 @@ public final class GatewayBudget {
     private final TokenBucket runTokens = new TokenBucket(1);
     private final CrowdTrial trial = new CrowdTrial();
     private final DecayingRate grantedToRuns = new DecayingRate(1000);
+
+    /** A run that chooses its gateways waits for its turns, and must not start anew after each wait. */
+    private final DecayingRate peakOfChoosingRuns = new DecayingRate(30_000);
+
     private Lease lease;
     private CallCounts unreported = new CallCounts();
     private CallCounts reported = new CallCounts();
@@ -274,7 +278,8 @@ public final class GatewayBudget {
                 adopt(declared.get());
             }
             grantedToRuns.pass(elapsedMs);
-            double payoutsPerS = grantedToRuns.perS();
+            peakOfChoosingRuns.pass(elapsedMs);
+double payoutsPerS = Math.max(grantedToRuns.perS(), peakOfChoosingRuns.perS());
             boolean hasStarted = lease.whole().isOn() || payoutsPerS >= RUN_STARTED_PER_S;
             runTokens.setRate(hasStarted ? Double.POSITIVE_INFINITY : RUN_FIRST_PER_S + RUN_GAIN * payoutsPerS);
             runTokens.refill(elapsedMs);
@@ -370,6 +375,9 @@ public final class GatewayBudget {
         if (work == Work.RUN) {
             runTokens.take(calls);
             grantedToRuns.add(calls);
+if (isGuess) {
+peakOfChoosingRuns.set(Math.max(peakOfChoosingRuns.perS(), grantedToRuns.perS()));
+}
         }
     }
 
