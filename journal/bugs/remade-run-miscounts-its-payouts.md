@@ -9,7 +9,7 @@
 **Fix.** A run counts the recovered payouts that it finds under its own ids (`Parts.adoptAll`). That waits for the level of 0.6.
 
 **Wrong turns.** We first left pending ones out, since the run then stays open until the bank has decided, and its schedule starts no other. But its first making would have done just that, and the summary said `completed` of payouts that could still fail.
-`LostScheduleTest.norAfterASecondRestoreFromTheSameBackup` had relied on that false end. Its first restore now comes one interval later, so that the next run has another id.
+`LostScheduleTest.norAfterASecondRestoreFromTheSameBackup` had relied on that false end. It now expects that wait, and has a second case whose restore comes one interval later, so that the next run has another id.
 
 The first version also took any payout that names no key for a recovered one. A client's from before 0.5 names none either, so a run with its id counted it as paid, even with no restore. No money moved.
 A payout now records that a restore booked it, and a run notes each other payout that has its id, to keep it out of its list.

@@ -153,8 +153,8 @@ public final class RunDriver {
             propose(sweep.advance(granted, room > 0, read.elsewhere().withRetired(roster.retired()), shut));
         }
         if (granted == 0 || room == 0 || !takesTurns) {
-others.giveUp();
-}
+            others.giveUp();
+        }
         return granted > 0;
     }
 

@@ -279,7 +279,7 @@ public final class GatewayBudget {
             }
             grantedToRuns.pass(elapsedMs);
             peakOfChoosingRuns.pass(elapsedMs);
-double payoutsPerS = Math.max(grantedToRuns.perS(), peakOfChoosingRuns.perS());
+            double payoutsPerS = Math.max(grantedToRuns.perS(), peakOfChoosingRuns.perS());
             boolean hasStarted = lease.whole().isOn() || payoutsPerS >= RUN_STARTED_PER_S;
             runTokens.setRate(hasStarted ? Double.POSITIVE_INFINITY : RUN_FIRST_PER_S + RUN_GAIN * payoutsPerS);
             runTokens.refill(elapsedMs);
@@ -375,9 +375,9 @@ double payoutsPerS = Math.max(grantedToRuns.perS(), peakOfChoosingRuns.perS());
         if (work == Work.RUN) {
             runTokens.take(calls);
             grantedToRuns.add(calls);
-if (isGuess) {
-peakOfChoosingRuns.set(Math.max(peakOfChoosingRuns.perS(), grantedToRuns.perS()));
-}
+            if (isGuess) {
+                peakOfChoosingRuns.set(Math.max(peakOfChoosingRuns.perS(), grantedToRuns.perS()));
+            }
         }
     }
 

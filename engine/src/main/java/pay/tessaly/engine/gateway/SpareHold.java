@@ -140,9 +140,9 @@ final class SpareHold {
         sendOnceArchived(call, answer -> {
             if (answer instanceof GatewayResult.Decided decided) {
                 keep(checkout, decided.operation());
-} else if (answer instanceof GatewayResult.Pending pending) {
-keep(checkout, pending.operation());
-}
+            } else if (answer instanceof GatewayResult.Pending pending) {
+                keep(checkout, pending.operation());
+            }
             if (answer.isSuccess()) {
                 done.run();
             } else if (answer instanceof GatewayResult.Decided || answer == GatewayResult.Nothing.KEY_SPOILED) {

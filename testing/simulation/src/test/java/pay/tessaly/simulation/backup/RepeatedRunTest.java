@@ -1,18 +1,18 @@
 package pay.tessaly.simulation.backup;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import pay.tessaly.http.Headers;
-import pay.tessaly.http.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.fault.Restarts;
 import pay.tessaly.simulation.world.Machine;
 import tools.jackson.databind.JsonNode;
@@ -122,7 +122,12 @@ class RepeatedRunTest {
         shop.call("POST", "/v1/payout-runs/monday/cancel", "");
         shop.steps.resume("{}");
 
-        assertThat(shop.world.client().get("/v1/payout-runs/monday").at("/paid/amount").asLong()).isEqualTo(1000);
+        assertThat(shop.world
+                        .client()
+                        .get("/v1/payout-runs/monday")
+                        .at("/paid/amount")
+                        .asLong())
+                .isEqualTo(1000);
     }
 
     /** The first making left a stored error under the key, for another amount. */
@@ -147,7 +152,12 @@ class RepeatedRunTest {
         run("monday");
         shop.world.time().passMs(100_000);
 
-        assertThat(shop.world.client().get("/v1/payout-runs/monday").path("status").asString()).isEqualTo("completed");
+        assertThat(shop.world
+                        .client()
+                        .get("/v1/payout-runs/monday")
+                        .path("status")
+                        .asString())
+                .isEqualTo("completed");
     }
 
     @Test

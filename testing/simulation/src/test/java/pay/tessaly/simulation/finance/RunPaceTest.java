@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunPaceTest {
     private static final int SELLERS = 4000;
@@ -13,16 +14,30 @@ class RunPaceTest {
 
     @Test
     void aRunThatChoosesItsGatewaysReachesItsPace() {
+        expectARunToEndSoon(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "run-at-two-gateways-never-reaches-its-pace", withExceptions = AssertionError.class)
+    void alsoIfItsNodesAreDistant() {
+        expectARunToEndSoon(50);
+    }
+
+    private void expectARunToEndSoon(long oneWayMs) {
         for (int first = 0; first < SELLERS; first += 50) {
             List<String> legs = IntStream.range(first, first + 50)
                     .mapToObj("{'seller':'s%d','amount':1000}"::formatted)
                     .toList();
             for (int gateway = 1; gateway <= 2; gateway++) {
-                shop.call("PUT", "/v1/checkouts/c%d-%d?wait=9".formatted(gateway, first),
-                        "{'shopper':'u','currency':'USD','payment_methods':[{'gateway':'gateway-%d','token':'tok'}],'legs':%s}".formatted(gateway, legs));
+                shop.call(
+                        "PUT",
+                        "/v1/checkouts/c%d-%d?wait=9".formatted(gateway, first),
+                        "{'shopper':'u','currency':'USD','payment_methods':[{'gateway':'gateway-%d','token':'tok'}],'legs':%s}"
+                                .formatted(gateway, legs));
             }
         }
 
+        shop.world.wires().setDistance((_, _) -> oneWayMs);
         shop.startRun("r");
         shop.time.passMs(15_000);
 

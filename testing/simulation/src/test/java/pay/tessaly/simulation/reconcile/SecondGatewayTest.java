@@ -88,14 +88,23 @@ class SecondGatewayTest {
                 {"shopper": "u", "currency": "USD", "legs": [{"seller": "s", "amount": 1000}],
                  "payment_methods": [{"gateway": "gateway-1", "token": "t"}, {"gateway": "b", "token": "t"}]}""");
         world.time().passMs(15_000);
-        world.gateway().rewriteAnswers((request, answer) -> request.target().equals("/v1/voids")
-                ? new Response(202, answer.headers(), answer.bodyText().replace("succeeded", "pending").getBytes(UTF_8))
-                : answer);
+        world.gateway()
+                .rewriteAnswers((request, answer) -> request.target().equals("/v1/voids")
+                        ? new Response(
+                                202,
+                                answer.headers(),
+                                answer.bodyText()
+                                        .replace("succeeded", "pending")
+                                        .getBytes(UTF_8))
+                        : answer);
         world.time().passMs(70_000);
         OperationRecord voiding = world.gateway().operations().getLast();
 
         assertThat(voiding.type()).isEqualTo(OperationType.VOID);
-        assertThat(world.client().get("/v1/search/checkouts?gateway_operation=" + voiding.id()).path("checkouts")).hasSize(1);
+        assertThat(world.client()
+                        .get("/v1/search/checkouts?gateway_operation=" + voiding.id())
+                        .path("checkouts"))
+                .hasSize(1);
     }
 
     private void assertAllIsThere() {
