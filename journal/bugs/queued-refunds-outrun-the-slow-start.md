@@ -11,7 +11,7 @@
 That left 54 of 121 late, for three reasons. The adapter shows each queued refund as `pending`, which freed its place like one that is with a bank. A place was also free from a call's timeout until its 409.
 And a node whose first turn took over 2 s got a second window.
 
-**Fix.** Once the gateway has said that a refund or payout is still running, it holds its place for its first minute, whatever look-ups show. Its first timeout frees nothing, since only the next request tells a queue from an outage.
+**Fix.** Once the gateway has said that a refund or payout is still running, it holds its place for its first minute, whatever look-ups show, until it or a later call has been answered. Its first timeout frees nothing, since only the next request tells a queue from an outage.
 And a lane that has such a call isn't out, so no further window opens. Nor is one that serves other nodes. A node that has had no turn asks the budget's owner for that.
 
 | Step, in one simulated run at one refund a second | Late |

@@ -49,6 +49,9 @@ public final class GatewayScheduler {
 
     private static final long FLOOD_SPREAD_MS = 4000;
 
+    /** Calls that open within this time may reach the gateway in any order. */
+    private static final long SAME_BURST_MS = 1000;
+
     private final Loop loop;
     private final Gateway gateway;
     private final int place;
@@ -63,6 +66,10 @@ public final class GatewayScheduler {
 
     /** Those that the gateway has said are still running. */
     private final Set<InFlightCall> outlasting = new HashSet<>();
+
+    /** By kind, when the latest first request was sent that has been answered. */
+    private final long[] servedUpToMs =
+            OperationRef.Kind.ALL.stream().mapToLong(_ -> Long.MIN_VALUE).toArray();
 
     private final CallCounts counts = new CallCounts();
     private GatewayHealth.Sightings seen = new GatewayHealth.Sightings();
@@ -232,7 +239,7 @@ public final class GatewayScheduler {
         } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
             // Only its next request tells a queue from an outage.
-            if (!(first && mayBeQueuedThere(inFlightCall))) {
+            if (!(first && mayBeInLine(inFlightCall))) {
                 setAside(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
             }
         } else if (gatewayResult == GatewayResult.Nothing.STILL_RUNNING) {
@@ -244,9 +251,12 @@ public final class GatewayScheduler {
             if (inFlightCall.state == State.OVERDUE || (isNews && !first)) {
                 timeouts.outlasted(inFlightCall.kind);
             }
-            setAside(inFlightCall, State.WAITING);
+            move(inFlightCall, mayBeQueuedThere(inFlightCall) ? State.ACTIVE : State.WAITING);
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
+            if (inFlightCall.isSending()) {
+                hadItsTurn(inFlightCall, askedMs, first);
+            }
             counts.add(Count.ANSWERED, serviceOf(inFlightCall), 1);
             counts.add(Count.ANSWER_MS, serviceOf(inFlightCall), tookMs);
             if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
@@ -260,7 +270,23 @@ public final class GatewayScheduler {
 
     /** One that waits in the adapter's queue keeps its place, even if a look-up shows it as pending. */
     private void setAside(InFlightCall inFlightCall, State as) {
-        move(inFlightCall, mayBeQueuedThere(inFlightCall) && outlasting.contains(inFlightCall) ? State.ACTIVE : as);
+        move(inFlightCall, outlasting.contains(inFlightCall) && mayBeInLine(inFlightCall) ? State.ACTIVE : as);
+    }
+
+    private void hadItsTurn(InFlightCall inFlightCall, long askedMs, boolean first) {
+        if (first) {
+            int kind = inFlightCall.kind.ordinal();
+            servedUpToMs[kind] = Math.max(servedUpToMs[kind], askedMs);
+        } else {
+            outlasting.remove(inFlightCall);
+        }
+    }
+
+    /** A call that a later one has overtaken is only slow, and is in no queue. */
+    private boolean mayBeInLine(InFlightCall inFlightCall) {
+        return mayBeQueuedThere(inFlightCall)
+                && servedUpToMs[inFlightCall.kind.ordinal()]
+                        < loop.nowMs() - (loop.wallMs() - inFlightCall.call().sinceMs()) + SAME_BURST_MS;
     }
 
     /** A refund or payout that is still running may wait for the adapter's own limiter. After a minute it counts as stuck. */

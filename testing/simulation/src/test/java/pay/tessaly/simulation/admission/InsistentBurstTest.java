@@ -44,6 +44,31 @@ class InsistentBurstTest extends ShopWorld {
         insist(i -> new Shop.Call("PUT", refundOf(i), REFUND), ShopWorld::refundOf, "succeeded");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {6000, 14_000})
+    void aFewSlowAnswersOfABankThatKeepsRefundsPendingPassForNoQueue(int slowMs) {
+        shop.sell(100, 6000);
+        time.passMs(2000);
+        answer(request -> isRefund(request) && isQueued(new String(request.body(), UTF_8)), 409);
+        world.gateway().holdAnswers(request -> isRefund(request) ? slowOneInTen(request, slowMs) - time.nowMs() : 0);
+        world.gateway()
+                .rewriteAnswers((request, answer) ->
+                        isRefund(request) || request.target().startsWith("/v1/operations") ? pending(answer) : answer);
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 600; i++) {
+            world.client().call("PUT", refundOf(i), REFUND, replies::add);
+            time.passMs(75);
+        }
+        time.passMs(5000);
+
+        assertThat(replies).hasSize(600).filteredOn(reply -> !reply.isSuccess()).hasSizeLessThan(30);
+    }
+
+    private long slowOneInTen(Request request, long slowMs) {
+        return turnsMs.computeIfAbsent(
+                referenceIn(new String(request.body(), UTF_8)), _ -> time.nowMs() + (time.chance(0.1) ? slowMs : 0));
+    }
+
     @Test
     void aSilentGatewayStillGetsTheBacklogOfAnOutage() {
         shop.sell(100, 3000);
@@ -105,9 +130,10 @@ class InsistentBurstTest extends ShopWorld {
     }
 
     private Response pendingUntilItsTurn(Request request, Response answer) {
-        if (!request.target().startsWith("/v1/operations") || !isQueued(answer.bodyText())) {
-            return answer;
-        }
+        return request.target().startsWith("/v1/operations") && isQueued(answer.bodyText()) ? pending(answer) : answer;
+    }
+
+    private static Response pending(Response answer) {
         byte[] body = answer.bodyText().replace("\"succeeded\"", "\"pending\"").getBytes(UTF_8);
         return new Response(answer.status(), answer.headers(), body);
     }
