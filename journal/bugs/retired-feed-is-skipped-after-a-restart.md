@@ -8,6 +8,8 @@
 
 **Fix.** A shard in doubt goes without a feed only if its gateway is closed.
 
+**What failed.** A model-run test then found that such a gateway couldn't be closed if its address answered with an empty feed, or another account's. `close` now refuses only if the account on record answers.
+
 **Cost.** Without a synchronous archive, a retired gateway that no longer answers stops the cluster after most nodes restart, until it is closed. `gateways close` works meanwhile.
 
 **Test.** `RetiredFeedTest`.

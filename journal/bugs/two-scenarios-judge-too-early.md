@@ -14,4 +14,4 @@ A shard whose leader isn't where the node thinks is read directly, by design.
 | 5 | 88 | 65 |
 | 6 | 0 | 20 |
 
-The scenario now waits for the leaders, and for the news of them. Its limit is unchanged.
+The scenario now counts the calls only after the leaders have returned, and the news has spread. It times the requests both before and after.

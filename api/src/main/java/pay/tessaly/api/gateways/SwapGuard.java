@@ -28,7 +28,9 @@ record SwapGuard(Exchange exchange, GatewayLinks links) {
                         "only a retired gateway can be closed, and during a restore only one that was retired in the backup");
             }
             read(after, reading -> {
-                if (reading.account() != null) {
+                Account found = reading.account();
+                Account own = accounts().recordedAt(before.place());
+                if (found != null && (!own.isKnown() || own.mayBe(found))) {
                     throw new Problem(
                             409,
                             "account_open",

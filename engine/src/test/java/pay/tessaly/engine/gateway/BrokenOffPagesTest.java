@@ -23,6 +23,24 @@ import pay.tessaly.http.Response;
 
 /** Answers of the feed that may have broken off, and the further reads that they need. */
 class BrokenOffPagesTest {
+    /** An adapter may work a row's time out anew for each answer. */
+    @ParameterizedTest
+    @CsvSource({"'2599,2027-01-07T09:30:00.00%dZ', true", "'259%d,2027-01-07T09:30:00.000Z', false"})
+    void aRowVouchesForItsPageThoughOnlyItsTimeDiffers(String ending, boolean vouches) {
+        int[] requests = {0};
+        HttpGateway.Endpoint feed = (request, timeoutMs, then) -> {
+            String own = ending.formatted(requests[0]++ % 10);
+            List<String> rows = IntStream.rangeClosed(1, 3)
+                    .mapToObj(seq -> "%d,op%d,fee,,,USD,%s\n".formatted(seq, seq, own))
+                    .toList();
+            adapter(HEADER, rows).send(request, timeoutMs, then);
+        };
+
+        feedAt(feed).read(0, 3, _ -> {}, _ -> {});
+
+        assertThat(requests[0] == 2).isEqualTo(vouches);
+    }
+
     /** Each of the read's answers is cut in turn, at each byte. With a length, the cut is before the end of a row's amount. */
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.scale;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -25,14 +26,12 @@ public record ClusterWideReads(World world, boolean thenWithoutAZone) implements
     @Override
     public void inspect() {
         Rest.await(world);
+        readEach(target -> timed(world.anyMachine(), target));
+        timed(world.anyMachine(), "/v1/events?limit=1000");
+        timed(world.anyMachine(), "/v1/reconciliation");
         Violation.unless(world.time().passUntil(world::areLeadersInPlace, 60_000), "the leaders don't return");
         world.time().passMs(NEWS_MS);
-        String now = check("/v1/events?after=now").body().path("next").asString();
-        check("/v1/events?after=" + now);
-        for (String target :
-                List.of("/v1/cluster", "/v1/journal?limit=10000", "/v1/reconciliation/breaks", "/v1/late-facts")) {
-            check(target);
-        }
+        readEach(this::check);
         timed(world.anyMachine(), "/v1/events?limit=1000");
         Timeline time = world.time();
         long startMs = time.nowMs();
@@ -54,6 +53,15 @@ public record ClusterWideReads(World world, boolean thenWithoutAZone) implements
         time.count("ms until verify passed", time.nowMs() - verifyMs);
         if (thenWithoutAZone) {
             checkWithoutAZone();
+        }
+    }
+
+    private static void readEach(Function<String, Reply> read) {
+        String now = read.apply("/v1/events?after=now").body().path("next").asString();
+        var _ = read.apply("/v1/events?after=" + now);
+        for (String target :
+                List.of("/v1/cluster", "/v1/journal?limit=10000", "/v1/reconciliation/breaks", "/v1/late-facts")) {
+            var _ = read.apply(target);
         }
     }
 

@@ -2,10 +2,14 @@ package pay.tessaly.simulation.finance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -51,9 +55,11 @@ class RetiredFeedTest {
         assertThat(shop.payoutsAt(1)).isEmpty();
     }
 
-    @Test
-    void closingItEndsTheWait() {
-        shop.gateway(2).intercept(_ -> Response.NO_ANSWER);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closingItEndsTheWait(boolean showsAnEmptyFeed) {
+        byte[] header = "seq,id,type,reference,parent,currency,amount\n".getBytes(StandardCharsets.UTF_8);
+        shop.gateway(2).intercept(_ -> showsAnEmptyFeed ? new Response(200, Headers.NONE, header) : Response.NO_ANSWER);
         shop.restartAll();
 
         assertThat(shop.call("PUT", SECOND, "{'state':'closed'}").status()).isEqualTo(200);
