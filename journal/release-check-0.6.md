@@ -26,3 +26,4 @@ Models found these by reading, or saw them once. None has a test.
 
 - After a restart, a retired gateway's feed may be skipped because its identity isn't proved yet.
 - On a build from just after 40d8aa5d, four of 4,138 fresh seeds failed: `failover` 7300026, `lost-owner` 7300004, `lost-orders` 7300025 and `nodes-1000` 7300000. None was about money.
+- `trailing-stories` 9100007 failed at fe09d619, with no loss. The store was down, and the only sale after `archive trail` came before its shard's gate had opened. So it didn't count as [proof of the switch](bugs/store-that-missed-the-switch-looks-complete.md), and got 504 for want of a second sale.
