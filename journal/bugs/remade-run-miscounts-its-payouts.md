@@ -13,6 +13,7 @@
 
 The first version also took any payout that names no key for a recovered one. A client's from before 0.5 names none either, so a run with its id counted it as paid, even with no restore. No money moved.
 A payout now records that a restore booked it, and a run notes each other payout that has its id, to keep it out of its list.
+A lost payout that a client gave the run's id, and doesn't send again, still counts as the run's, since the gateway has the same record of both.
 
 **Cost.** One look-up for each account with nothing due, in every run. A schedule waits for the first making's pending payouts.
 
