@@ -182,8 +182,11 @@ export function backOfficeTests() {
     await api("PUT", "/v1/sandbox", { weather: "outage" });
     await start(/Pay CHF\s10\.00 to 1 seller/);
     await see(/CHF\s10\.00 for 1 seller is at the gateway or waits for its turn/);
+    const [{ id }] = (await api("GET", "/v1/payout-runs")).runs;
+    await until(`/v1/payout-runs/${id}`, (run) => run.accounts > 0 && run.examined === run.accounts);
     await api("POST", "/v1/intake/payouts/pause");
-    await see("Starts no later part while new payouts are paused");
+    // A shard may yet have begun its part of the run just before the pause.
+    await see(/(Starts no later part while|Waits because) new payouts are paused/);
     await api("POST", "/v1/intake/payouts/resume");
     await api("PUT", "/v1/sandbox", { weather: "healthy" });
     await row(/CHF\s10\.00 Held held/).waitFor();

@@ -68,6 +68,9 @@ export function remainderTests() {
         : page.getByRole("heading", { name: "Search" }).waitFor());
       await page.getByRole("row", { name: /\b7\.00.*listed-late/ }).waitFor();
     }
+    await page.route(/listed-late\/timeline/, (route) => route.fulfill({ status: 503, json: {} }));
+    await page.getByRole("row", { name: /Unknown.*listed-late/ }).waitFor();
+    await page.unrouteAll({ behavior: "wait" });
   });
 
   test("remainder: a capture, refund or take-over of more than there is isn't offered", async () => {

@@ -7,7 +7,7 @@
 **Cause.** Each text was written for the usual case.
 
 **Fix.** Each now looks at the state, or names both cases. Lists counted a capture that had failed late, since a checkout's record
-never shows that. They now read the timeline of each listed checkout that has a captured leg. Adding it to the API's lists was
+never shows that. They now read the timeline of each listed checkout that has a captured leg, and say "Unknown" where that fails. Adding it to the API's lists was
 the other way, and would have made every program's search pay for it.
 
 **Cost.** An open list makes one more request for each such row, at each refresh.

@@ -2,6 +2,7 @@
 
 /** @import { Checkout, Leg, Refund, Timeline } from "./types.js" */
 import { get, url } from "./api.js";
+import { quiet, sum } from "./parts.js";
 import { nameOf } from "./shares.js";
 
 /** @param {Leg} leg */
@@ -18,15 +19,17 @@ export function withLateFailures(checkout) {
   return { ...checkout, legs };
 }
 
-/** A list doesn't tell of late failures, and each timeline does. @type {(checkouts: Checkout[]) => Promise<Checkout[]>} */
-export const allWithLateFailures = (checkouts) =>
-  Promise.all(
-    checkouts.map(async (each) =>
-      each.legs.some(isCaptured)
-        ? { ...each, legs: withLateFailures(await get(url`/v1/checkouts/${each.id}/timeline`)).legs }
-        : each,
-    ),
-  );
+/** A list doesn't tell of late failures, and each timeline does. @type {(checkouts: Checkout[]) => Promise<(each: Checkout) => Element>} */
+export async function readTotals(checkouts) {
+  /** @param {Checkout} each */
+  const read = async (each) =>
+    each.legs.some(isCaptured) ? withLateFailures(await get(url`/v1/checkouts/${each.id}/timeline`)) : each;
+  const all = await Promise.allSettled(checkouts.map(read));
+  return (each) => {
+    const now = all[checkouts.indexOf(each)];
+    return now?.status === "fulfilled" ? sum(totalOf(now.value), each.currency) : quiet("Unknown");
+  };
+}
 
 /** What a sale comes to, less the legs that were dropped or reduced. For an undone one, what was ordered. @param {Checkout} checkout */
 export const totalOf = ({ status, legs }) =>

@@ -18,7 +18,7 @@ import {
   table,
   tabs,
 } from "../parts.js";
-import { allWithLateFailures, totalOf } from "../refunded.js";
+import { readTotals } from "../refunded.js";
 import { searchPage } from "./search.js";
 
 /** @type {Record<string, string>} */
@@ -40,16 +40,15 @@ export const CAUSES = {
 
 const AGES = { "10 s": "10", "1 min": "60", "10 min": "600", "1 h": "3600" };
 
-/** @param {Checkout} checkout */
-const total = (checkout) => sum(totalOf(checkout), checkout.currency);
+/** @typedef {(each: Checkout) => Element} Total */
 
 /** @param {Checkout} checkout */
 const took = ({ created_at, finished_at = created_at }) => duration(Date.parse(finished_at) - Date.parse(created_at));
 
 const unknown = () => empty("Unknown", "The shards that answered have none.");
 
-/** @param {CheckoutList} list */
-const recentTable = ({ checkouts, silent_shards }) =>
+/** @type {(list: CheckoutList, total: Total) => Element} */
+const recentTable = ({ checkouts, silent_shards }, total) =>
   table(
     checkouts,
     [
@@ -69,8 +68,8 @@ const recentTable = ({ checkouts, silent_shards }) =>
         ),
   );
 
-/** @type {(list: CheckoutList, forS: string) => Element} */
-const stuckTable = ({ checkouts, silent_shards }, forS) =>
+/** @type {(list: CheckoutList, forS: string, total: Total) => Element} */
+const stuckTable = ({ checkouts, silent_shards }, forS, total) =>
   table(
     checkouts,
     [
@@ -126,7 +125,7 @@ export async function checkoutsPage({ query }) {
       session.scope !== "support" &&
       get(`/v1/stuck-transfers${search({ for_s: forS, after: query.get("transfers_after") })}`),
   ]);
-  list.checkouts = await allWithLateFailures(list.checkouts);
+  const total = await readTotals(list.checkouts);
   const ages = Object.entries(AGES).map(([label, seconds]) =>
     h(
       "a.chip",
@@ -154,7 +153,7 @@ export async function checkoutsPage({ query }) {
         h("div.actions", {}, quiet("Waiting for more than"), ages),
         shown > 0 && quiet(`Showing ${count(shown)} of ${count(list.total ?? 0)}`),
       ),
-    showsStuck ? stuckTable(list, forS) : recentTable(list),
+    showsStuck ? stuckTable(list, forS, total) : recentTable(list, total),
     pager(list, query),
     transfers && transferSection(transfers, query),
   ];

@@ -17,7 +17,7 @@ import {
   sum,
   table,
 } from "../parts.js";
-import { allWithLateFailures, totalOf } from "../refunded.js";
+import { readTotals } from "../refunded.js";
 
 /** @typedef {Paged & {checkouts: Checkout[], complete: boolean}} Found */
 
@@ -100,9 +100,9 @@ export async function searchPage(term, query) {
   const seesLedger = session.scope !== "support";
   const others = seesLedger ? await inLedger(term) : [];
   const shown = table(
-    await allWithLateFailures(found.checkouts),
+    found.checkouts,
     [
-      ["Amount", (each) => sum(totalOf(each), each.currency), "number"],
+      ["Amount", await readTotals(found.checkouts), "number"],
       ["Status", (each) => badge(each.status)],
       ["Checkout", (each) => [checkoutLink(each.id), each.decline_code && quiet(` ${each.decline_code}`)], "wide"],
       ["Shopper", (each) => name(each.shopper)],

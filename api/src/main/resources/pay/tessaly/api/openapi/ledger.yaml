@@ -235,7 +235,7 @@ schemas:
     required: [checkout, final, entries]
     properties:
       checkout: {$ref: Id}
-      final: {type: boolean}
+      final: {type: boolean, description: "Whether the checkout has ended. Until then a sale that is posted may be left out, so read from the start again."}
       next: {type: string}
       more: {type: boolean}
       entries: {type: array, items: {$ref: Entry}}
