@@ -20,7 +20,7 @@ drains by itself, and that answer was then unreadable. `UnfitHostTest` showed it
 | --- | --- |
 | An expiry in the request | It needs the caller's clock, and a caller that is killed doesn't wait for it |
 | One counter for all subjects | Of any number of simultaneous changes, only one would pass in each round |
-| Refuse calls without these headers | It would fix the rest, and break every program that uses plain HTTP as the manual of 0.5 has it |
+| Refuse calls without these headers | Built, as a 428 for every administrative write, and taken out. It breaks every program that uses plain HTTP as the manual of 0.5 has it. We ran four model-written programs for 0.5 against it, and none got to its end. Three stopped where they make a key or change a gateway. At least 18 of that set make such calls |
 
 **Open** for a call without the headers. A late copy of a resume has the bytes of a new resume, and comes at the same moment,
 so waiting shows nothing. `LateCopiesTest.aLateCopyWithoutARequestIdUndoesNothing` is expected to fail.
