@@ -20,6 +20,7 @@ import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -282,9 +283,11 @@ public final class GatewayScheduler {
         }
     }
 
-    /** A call that a later one has overtaken is only slow, and is in no queue. */
+    /** A call that a later one has overtaken is only slow, and is in no queue. A run has no minute to keep, and isn't held back for one. */
     private boolean mayBeInLine(InFlightCall inFlightCall) {
         return mayBeQueuedThere(inFlightCall)
+                && (inFlightCall.kind != OperationRef.Kind.PAYOUT
+                        || Run.ofPayout(inFlightCall.ref().part()).isEmpty())
                 && servedUpToMs[inFlightCall.kind.ordinal()]
                         < loop.nowMs() - (loop.wallMs() - inFlightCall.call().sinceMs()) + SAME_BURST_MS;
     }
