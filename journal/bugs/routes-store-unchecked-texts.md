@@ -12,7 +12,7 @@ of its body. A route declares the texts that it judges itself. Those are the one
 have a rule of their own, or that another system chose, such as a URL or a secret. One rule with no exceptions would refuse
 the repeat of a saved order, and lock out a seller who has such an id.
 
-**Cost.** A write's body is parsed twice, except for orders, captures, refunds and callbacks, which declare all of it.
+**Cost.** A write's body is parsed twice, except for orders, captures, and refunds, which declare all of it. Callbacks aren't checked.
 The rule waits for the level of 0.6.
 
 **Test.** `StoredTextsTest` goes through the table of routes and the OpenAPI document. It fails for a declared field that has

@@ -10,6 +10,9 @@ import pay.tessaly.engine.json.MalformedJsonException;
  * handler sees it. The only header that is stored is the actor, which {@link Requesters} checks.
  */
 final class StoredTexts {
+    /** No undeclared text is valid at such a length, and the search for a card number takes time by the square of it. */
+    private static final int MAX_CHARS = 255;
+
     private final Route route;
     private final List<String> segments;
     private final int[] undeclaredSegments;
@@ -22,8 +25,11 @@ final class StoredTexts {
                 .toArray();
     }
 
+    /** A callback tells of a fact, and is never refused for its texts. */
     static Route guard(Route route) {
-        return route.method().equals("GET") ? route : route.handledBy(new StoredTexts(route)::handle);
+        return route.method().equals("GET") || route.access() == Route.Access.GATEWAY
+                ? route
+                : route.handledBy(new StoredTexts(route)::handle);
     }
 
     private String placeholder(int segment) {
@@ -38,9 +44,9 @@ final class StoredTexts {
         CardCheck cards = new CardCheck(exchange);
         if (exchange.reactor().view().hasPlacement() && cards.isStrict()) {
             for (int segment : undeclaredSegments) {
-                cards.text(placeholder(segment), exchange.target().segment(segment));
+                check(placeholder(segment), exchange.target().segment(segment), cards);
             }
-            exchange.target().forEachValue(value -> cards.text("a query parameter", value));
+            exchange.target().forEachValue(value -> check("a query parameter", value, cards));
             if (!isDeclared(Route.WHOLE_BODY) && exchange.request().body().length > 0) {
                 checkBody(exchange.request().body(), cards);
             }
@@ -61,11 +67,18 @@ final class StoredTexts {
                 .forEach(field -> check(field.name(), field, cards));
     }
 
+    private static void check(String field, String text, CardCheck cards) {
+        if (text.length() > MAX_CHARS) {
+            throw Problem.invalid(field, "is far too long, at " + text.length() + " characters");
+        }
+        cards.text(field, text);
+    }
+
     /** The name comes first, since an error repeats it. */
     private static void check(String field, JsonValue value, CardCheck cards) {
-        cards.text("a field's name", value.name());
+        check("a field's name", value.name(), cards);
         if (value.is(JsonValue.Kind.STRING)) {
-            cards.text(field, value.text());
+            check(field, value.text(), cards);
         }
         value.members().forEach(member -> check(field, member, cards));
     }

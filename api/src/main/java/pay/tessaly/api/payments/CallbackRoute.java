@@ -23,7 +23,7 @@ public record CallbackRoute(CallbackSecrets secrets) {
     private static final Response TAKEN = new Response(204, Headers.NONE, new byte[0]);
 
     public Route route() {
-        return new Route("POST", "/v1/gateway/events", Route.Access.GATEWAY, this::handle).judging(Route.WHOLE_BODY);
+        return new Route("POST", "/v1/gateway/events", Route.Access.GATEWAY, this::handle);
     }
 
     private void handle(Exchange exchange) {

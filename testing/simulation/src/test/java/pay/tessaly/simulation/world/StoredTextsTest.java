@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.http.Headers;
@@ -99,6 +101,16 @@ class StoredTextsTest {
                                 .doesNotContain(CARD));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'name':'LONG'}", "{'LONG':1}", "{'new':['LONG']}"})
+    void aLongOneIsRefusedBeforeItIsSearched(String body) {
+        assertThat(new String(
+                        send("POST /v1/keys " + body.replace("LONG", "id-CARD,".repeat(13)))
+                                .body(),
+                        UTF_8))
+                .contains("is far too long");
     }
 
     @Test
