@@ -334,6 +334,32 @@ class RolledBackTest {
     }
 
     @Test
+    void aWellFeedEndsTheDoubtSoon() {
+        assertThat(statusesSoonAfterARestart(Integer.MAX_VALUE)).containsExactly(404);
+    }
+
+    @Test
+    @ExpectedToFail(value = "restart-in-brownout-refuses-all", withExceptions = AssertionError.class)
+    void soDoesOneThatLosesEveryThirdRead() {
+        assertThat(statusesSoonAfterARestart(3)).containsExactly(404);
+    }
+
+    private Set<Integer> statusesSoonAfterARestart(int readsForEachLost) {
+        List<MemoryDisk> own = copyAfterASale();
+        int[] reads = {0};
+        world.gateway().setWeather(Weather.INSTANT);
+        world.gateway().delayIntercepted(30_000);
+        world.gateway()
+                .intercept(
+                        request -> request.target().startsWith("/v1/settlements") && ++reads[0] % readsForEachLost == 0
+                                ? Response.NO_ANSWER
+                                : null);
+        restartOn(own);
+        time.passMs(7000);
+        return statusesOf(world, "GET", SALE, "");
+    }
+
+    @Test
     void aNewClusterNeedsNoFeed() {
         world.gateway().intercept(_ -> Response.NO_ANSWER);
         world.found();
