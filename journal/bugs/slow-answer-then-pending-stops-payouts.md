@@ -8,6 +8,7 @@
 
 **Fix.** Such a call gives its place up once a copy of it is answered, or once a call that opened over a second later has been. A queue serves in order, so a call that was overtaken is in none.
 The second rule is for answers that take over 10 s, after which the call is only looked up.
+Nor does an overtaken call keep the next window shut. While it did, 111 of 888 refunds got 429 where the slow answers took 14 s.
 
 The same rule held a run to 238 of 400 payouts in 40 s, at a gateway that answered none but showed each as pending. So a run's payouts give their places up when they are shown as pending, as before.
 

@@ -247,7 +247,9 @@ public final class GatewayScheduler {
             boolean isNews = false;
             if (mayBeQueuedThere(inFlightCall) && !inFlightCall.isOver()) {
                 isNews = outlasting.add(inFlightCall);
-                budget.heardStillRunning(serviceOf(inFlightCall), loop.nowMs());
+                if (mayBeInLine(inFlightCall)) {
+                    budget.heardStillRunning(serviceOf(inFlightCall), loop.nowMs());
+                }
             }
             if (inFlightCall.state == State.OVERDUE || (isNews && !first)) {
                 timeouts.outlasted(inFlightCall.kind);
