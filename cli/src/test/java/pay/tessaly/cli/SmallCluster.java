@@ -99,7 +99,12 @@ final class SmallCluster implements AutoCloseable {
     }
 
     void awaitReady(int node) throws Exception {
-        await("n" + node + " is ready", () -> api(node).get("/readyz").isOk());
+                eventually(() -> {
+            AdminClient.Answer answer = api(node).get("/readyz");
+            assertThat(answer.isOk())
+                    .as("n%d is ready: %s. Crashes: %s", node, answer.text(), processes.crashes())
+                    .isTrue();
+        });
     }
 
     /** A node is ready as soon as it can pass requests on, which may be before it has copied its six shards. */
