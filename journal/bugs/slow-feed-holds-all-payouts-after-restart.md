@@ -11,4 +11,6 @@ so a rule that pays in the first pays twice in the second. A synchronous archive
 
 **What failed.** We let the feeds that can be read settle the doubt. The first history then passed, and in the second the seller got 3,500 for 2,500.
 
+**Also open,** with no test. A model-run test saw that `/readyz` gives 200 and `cluster status` exits 0 during this wait, and that the 503 doesn't name the gateway.
+
 **Test.** `DividedRunTest.theRestGoesOnAfterARestartThoughAnotherGatewayIsSlow` is expected to fail. `butNotIfThatOneHasPaidItInWritesThatWereLost` is the other history.

@@ -99,7 +99,7 @@ final class SmallCluster implements AutoCloseable {
     }
 
     void awaitReady(int node) throws Exception {
-                eventually(() -> {
+        eventually(() -> {
             AdminClient.Answer answer = api(node).get("/readyz");
             assertThat(answer.isOk())
                     .as("n%d is ready: %s. Crashes: %s", node, answer.text(), processes.crashes())
