@@ -101,16 +101,16 @@ class LostScheduleTest {
      * the next time it makes the lost run itself again, and the schedule waits for that one's payouts.
      */
     @ParameterizedTest
-    @CsvSource({"1, 100000, 50", "8, 130000, 450"})
-    void norAfterASecondRestoreFromTheSameBackup(int sales, long lostAfterMs, int payouts) {
-        for (int sale = 0; sale < sales; sale++) {
+    @CsvSource({"100000, 400", "130000, 450"})
+    void norAfterASecondRestoreFromTheSameBackup(long lostAfterMs, int payouts) {
+        for (int sale = 0; sale < 8; sale++) {
             shop.sell("first" + sale, sellers(50 * sale));
         }
         schedule(60);
         shop.backUp();
         shop.world.gateway().setWeather(SLOWER_BANK);
         shop.world.time().passMs(lostAfterMs);
-        assertThat(shop.made(OperationType.PAYOUT)).hasSize(50 * sales);
+        assertThat(shop.made(OperationType.PAYOUT)).hasSize(400);
         shop.restoreAndPromote();
         shop.steps.resume("{}");
         shop.world.time().passMs(30_000);
@@ -125,9 +125,9 @@ class LostScheduleTest {
         shop.steps.resume("{}");
         shop.world.time().passMs(130_000);
 
-        assertThat(shop.made(OperationType.PAYOUT).size()).isEqualTo(50 * sales + 50);
+        assertThat(shop.made(OperationType.PAYOUT).size()).isEqualTo(450);
         assertThat(shop.payable("s0")).isZero();
-        assertThat(shop.payable("s" + (50 * sales - 1))).isZero();
+        assertThat(shop.payable("s399")).isZero();
     }
 
     @ParameterizedTest
