@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,28 @@ class InsistentBurstTest extends ShopWorld {
         time.passMs(5000);
 
         assertThat(replies).hasSize(600).filteredOn(reply -> !reply.isSuccess()).hasSizeLessThan(30);
+    }
+
+    @Test
+    @ExpectedToFail(value = "run-at-slow-bank-shuts-single-payouts-out", withExceptions = AssertionError.class)
+    void singlePayoutsKeepAShareBesideARunAtSuchABank() {
+        shop.creditSellers(6000);
+        Predicate<Request> isPayout = request -> request.target().equals("/v1/payouts");
+        answer(request -> isPayout.test(request) && isQueued(new String(request.body(), UTF_8)), 409);
+        world.gateway().holdAnswers(request -> isPayout.test(request) ? slowOneInTen(request, 6000) - time.nowMs() : 0);
+        world.gateway().rewriteAnswers((_, answer) -> pending(answer));
+        world.client().await("PUT", "/v1/payout-runs/r", "{\"currency\": \"USD\"}");
+        time.passMs(5000);
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 50; i++) {
+            String path = "/v1/sellers/s5999/payouts/p" + i;
+            world.client().call("PUT", path, "{\"currency\": \"USD\", \"amount\": 1}", replies::add);
+            time.passMs(400);
+        }
+        time.passMs(5000);
+
+        assertThat(replies.stream().filter(reply -> reply.status() == 429).count())
+                .isLessThan(25);
     }
 
     private long slowOneInTen(Request request, long slowMs) {
