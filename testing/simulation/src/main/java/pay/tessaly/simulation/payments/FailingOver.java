@@ -43,6 +43,7 @@ public final class FailingOver implements Scenario {
             weather("'late':0.9,'late_ms':[1000,29000],'async':0.2,'echo_callback':0.3"),
             weather("'late':1,'late_ms':[2000,4900]"),
             weather("'error_500_before':0.4,'error_500_after':0.4,'drop_request':0.1"));
+    private static final long MAX_OUTAGE_IN_PROMOTION_MS = 30_000;
     private static final Set<String> FINAL = Set.of("completed", "compensated");
     private static final Pattern TOKEN = Pattern.compile("tok-at-([0-9])");
 
@@ -118,6 +119,19 @@ public final class FailingOver implements Scenario {
         world.gateways()
                 .forEach(gateway -> time.repeat(
                         7000, goesOn, () -> gateway.setWeather(awaitsPromotion() ? CALM : time.any(WEATHERS))));
+        limitOutagesInPromotions(goesOn);
+    }
+
+    /** The next change of weather may otherwise come later than the minute that a promotion gets. */
+    private void limitOutagesInPromotions(BooleanSupplier goesOn) {
+        time.afterMs(MAX_OUTAGE_IN_PROMOTION_MS, () -> {
+            if (goesOn.getAsBoolean()) {
+                if (awaitsPromotion()) {
+                    heal();
+                }
+                limitOutagesInPromotions(goesOn);
+            }
+        });
     }
 
     /** A promotion waits until every gateway's feed has been read. */
