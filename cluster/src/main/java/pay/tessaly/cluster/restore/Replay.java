@@ -86,15 +86,16 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
      * As far as the archive goes just now. It fetches nothing large, so a running cluster changes little meanwhile.
      *
      * @param isComplete whether it must have all that was confirmed
+     * @param mayBeRunning if so, the log may name a placement that was stored after this replay's
      */
-    public Start newestStart(boolean isComplete) {
+    public Start newestStart(boolean isComplete, boolean mayBeRunning) {
         if (isComplete) {
             cluster.requireHeads();
         }
         Map<Integer, Long> reliedOn = new HashMap<>();
         Stream.concat(isComplete ? cluster.heads() : Stream.empty(), cluster.lastObjects())
                 .forEach(last -> {
-                    if (last.placement() > placement.version()) {
+                    if (last.placement() > placement.version() && !(mayBeRunning && isStoredByNow(last.placement()))) {
                         throw BlockingStore.missing(cluster.epoch().placement(last.placement()));
                     }
                     last.counted()
@@ -111,6 +112,10 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
             }
         }
         return new Start(bases, reach, shard -> reliedOn.getOrDefault(shard, 0L));
+    }
+
+    private boolean isStoredByNow(long version) {
+        return version <= cluster.placement().placement().version();
     }
 
     /** A shard's later entries are in its new leader's log, so a reading from these bases would find out at its end that it lacks them. */

@@ -109,7 +109,7 @@ public final class ArchiveRestore {
         var _ = untilSteady(() -> {
             Source source = source();
             try (Replay<OfflineShard> replay = open(source, work)) {
-                replay.load(startOf(source, replay));
+                replay.load(startOf(source, replay, true));
                 return true;
             }
         });
@@ -160,7 +160,7 @@ public final class ArchiveRestore {
 
             // All is settled before anything is read, or a slow reading would lengthen the next, and be spoiled by a
             // new leader.
-            Replay.Start start = startOf(source, replay);
+            Replay.Start start = startOf(source, replay, mayBeRunning);
             StoredCut stored = source.cut();
             IntToLongFunction lastEntry = stored == null
                     ? start.reliedOn()
@@ -204,8 +204,10 @@ public final class ArchiveRestore {
         return new Copy(source, settings, historyEnds, endMs);
     }
 
-    private static Replay.Start startOf(Source source, Replay<OfflineShard> replay) {
-        return source.cut() == null ? replay.newestStart(source.isComplete()) : replay.startOf(source.cut());
+    private static Replay.Start startOf(Source source, Replay<OfflineShard> replay, boolean mayBeRunning) {
+        return source.cut() == null
+                ? replay.newestStart(source.isComplete(), mayBeRunning)
+                : replay.startOf(source.cut());
     }
 
     private static Replay<OfflineShard> open(Source source, Disk work) {

@@ -43,6 +43,12 @@ class RareSeedsTest {
         expectToPass("slow-gateway", 2015, "not completed");
     }
 
+    @Test
+    @ExpectedToFail(value = "sole-sale-proves-no-switch", withExceptions = AssertionError.class)
+    void aSoleSaleJustAfterASwitchIsConfirmed() {
+        expectToPass("trailing-stories", 9_300_008, "second?wait=9 got no answer");
+    }
+
     private static void expectFixed(String name, long seed, String symptom) {
         Suite suite = Suites.named(name);
         assertThat(failure(suite, seed, "").or(() -> failureAfter(suite, seed, SPARE_SEEDS_ONCE_FIXED, symptom)))
