@@ -12,18 +12,38 @@ Nothing else ran, except a build of 20 s during the second run's audit. The code
 | 1 | Pass | 54% | 108 | 33.3 |
 | 2 | Pass | 54% | 107 | 31.8 |
 | 3 | Pass | 55% | 101 | 33.2 |
+| One more, at c52d5209 | Pass | 54% | 84 | 32.3 |
 
 [A gateway that closes connections or freezes](bugs/dropped-connection-ends-http2.md) was played at the same rate.
 
-## The upgrade
+## The last build
 
-A model-run test upgraded 0.5.0 to a534b40f under load, and went back once before the last node. The cluster had two gateways, a declared rate and a synchronous archive, and met 19 faults.
-Its record of 51,870 calls passed, once a bug of 0.5.0 from before the feature level rose was excused.
+These ran at 91f64a92, once each unless noted. Only a drill's check for new gateways changed after it.
+
+**Workloads at 500 a second.** We first ran them beside the reproducers, which was a mistake. `faults` then had 12 payments late, and four others missed limits of latency. No audit of money failed.
+Those five were run again beside fewer clusters. Nine of the ten workloads then had a pass, and `faults` also on five nodes.
+`far-apart` added 372 and 384 ms at p99, where 200 are allowed, and 214 in a third run with the least load beside it. Release 0.5.0 missed it too, with 270 ms under a load between those.
+
+**Records of clients' requests under faults.** Neither broke a rule of money, and both failed the independent checker.
+On three nodes, the checker took a refund that stated its fee for the same request as one that didn't. A corrected copy passes that record.
+On five, one payout that named no gateway got 503, ten seconds after two frozen nodes had woken.
+
+**The upgrade.** 0.5.0 was upgraded under load, and went back once before the last node. The cluster had two gateways, a declared rate and a synchronous archive, and met 19 faults.
+Of 47,405 calls, one search missed a spare hold's void, as 0.5.0 does, before the feature level rose. The checker also objected to three payouts of runs, which the corrected copy takes for ones that had waited.
+
+**Fresh seeds.** None of 2,621 failed at c52d5209, and two of 2,621 at 0623b1cd: [one is fixed](bugs/changing-settings-block-a-take-over.md), and [one is open](bugs/sole-sale-proves-no-switch.md).
 
 ## Leads
 
 Models found these by reading, or saw them once. None has a test.
 
-- After a restart, a retired gateway's feed may be skipped because its identity isn't proved yet.
-- On a build from just after 40d8aa5d, four of 4,138 fresh seeds failed: `failover` 7300026, `lost-owner` 7300004, `lost-orders` 7300025 and `nodes-1000` 7300000. None was about money.
-- `trailing-stories` 9100007 failed at fe09d619, with no loss. The store was down, and the only sale after `archive trail` came before its shard's gate had opened. So it didn't count as [proof of the switch](bugs/store-that-missed-the-switch-looks-complete.md), and got 504 for want of a second sale.
+- On an overloaded machine, a restored node of `GatewaysIT` wasn't ready in a minute. Its log was gone, and 28 repeats passed. Other programs were choosing ports from the same range. The test now prints why a node isn't ready.
+- An open checkout's `/entries` can omit a posted sale, and `next` may then skip it.
+- With a node's fault every 20 s, `open-payouts` hadn't ended after 170 s. New leaders seem to start the rereading again.
+- A lost pending refund that settles while a restored cluster restarts might pass for a rollback.
+- A second process of one name exited two seconds after the holder had died, so neither ran.
+- A trailing store that dropped 40% of its calls cost 1 to 2% of the checkouts a 429.
+- While `init --archive` is waited for, `/readyz` passes though payments get 503.
+- With 30% of the answers taking 15 s, 58% of the payouts got 429. With two gateways of which one queues, 43 of 60 got 503.
+- The console's overview called a gateway down while its page of gateways, which is one node's view, called it healthy.
+- After a failover the timeline says that the earlier attempt moved no money, though it may have left a hold.

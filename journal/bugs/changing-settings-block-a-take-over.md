@@ -8,6 +8,8 @@
 
 **Fix.** While the cluster may be running, the store is asked again whether it has that placement by now. After the seal the first answer still counts alone.
 
+A model-run test then saw a drill keep a placement from before a new gateway, and show that gateway's sale under a made-up name. So a reading now starts again if a gateway was added meanwhile, as it does for a split.
+
 **Cost.** Two more reads for each such head.
 
-**Test.** `ChangingSettingsTest`, which fails without the fix.
+**Test.** `ChangingSettingsTest`, whose two tests fail without these fixes.

@@ -30,6 +30,7 @@ import pay.tessaly.cluster.restore.ShardReplay;
 import pay.tessaly.cluster.restore.Source;
 import pay.tessaly.cluster.restore.Succession;
 import pay.tessaly.engine.backup.CutOrder;
+import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.node.ShardStates;
 
@@ -172,7 +173,7 @@ public final class ArchiveRestore {
             } else if (mayBeRunning) {
                 CutOrder.of(placement)
                         .forEach(_ -> reaches.add(replay.present(start.bases().values())));
-                requireSameSplits(source);
+                requireSameShape(source);
                 replay.requireSameLeaders(start);
             }
             long endMs = source.endMs();
@@ -218,10 +219,14 @@ public final class ArchiveRestore {
                 (shard, history) -> new OfflineShard(ShardStates.create(source.placement(), shard, history)));
     }
 
-    private static void requireSameSplits(Source source) {
-        if (!working(source.placement())
-                .equals(working(source.epoch().placement().placement()))) {
+    private static void requireSameShape(Source source) {
+        Placement now = source.epoch().placement().placement();
+        if (!working(source.placement()).equals(working(now))) {
             throw RestoreException.unsteady("shards were split during each reading; try again");
+        }
+        if (GatewayRoster.of(source.placement()).count()
+                != GatewayRoster.of(now).count()) {
+            throw RestoreException.unsteady("gateways were added during each reading; try again");
         }
     }
 

@@ -73,8 +73,23 @@ class InsistentBurstTest extends ShopWorld {
         answer(request -> isPayout.test(request) && isQueued(new String(request.body(), UTF_8)), 409);
         world.gateway().holdAnswers(request -> isPayout.test(request) ? slowOneInTen(request, 6000) - time.nowMs() : 0);
         world.gateway().rewriteAnswers((_, answer) -> pending(answer));
+        assertSinglePayoutsKeepAShare();
+    }
+
+    @Test
+    @ExpectedToFail(value = "run-shuts-others-out-of-a-small-gateway", withExceptions = AssertionError.class)
+    void andAtAnAdapterThatQueuesPayouts() {
+        shop.creditSellers(6000);
+        Predicate<Request> isPayout = request -> request.target().equals("/v1/payouts");
+        answer(request -> isPayout.test(request) && isQueued(new String(request.body(), UTF_8)), 409);
+        world.gateway().holdAnswers(request -> isPayout.test(request) ? takeTurn(request, 200) - time.nowMs() : 0);
+        assertSinglePayoutsKeepAShare();
+    }
+
+    private void assertSinglePayoutsKeepAShare() {
         world.client().await("PUT", "/v1/payout-runs/r", "{\"currency\": \"USD\"}");
         time.passMs(5000);
+
         List<Reply> replies = new ArrayList<>();
         for (int i = 0; i < 50; i++) {
             String path = "/v1/sellers/s5999/payouts/p" + i;
