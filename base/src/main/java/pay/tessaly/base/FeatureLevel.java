@@ -11,7 +11,8 @@ public enum FeatureLevel {
     V0_3,
     V0_4,
     V0_5,
-    V0_6;
+    V0_6,
+    V0_7;
 
     private static final List<FeatureLevel> ALL = List.of(values());
     public static final FeatureLevel LATEST = ALL.getLast();

@@ -83,6 +83,7 @@ public final class Suites {
                     4),
             new Listed(new Suite("faults", Shape::small, Suites::faults), 300),
             upgrade("upgrade", FeatureLevel.V0_4, 60),
+            upgrade("upgrade-0.6", FeatureLevel.V0_6, 30),
             upgrade("upgrade-0.5", FeatureLevel.V0_5, 30),
             upgrade("upgrade-0.3", FeatureLevel.V0_3, 40),
             upgrade("upgrade-0.2", FeatureLevel.V0_2, 60),
