@@ -21,7 +21,7 @@
 
   <profiles>
     <profile>
-      <id>checks</id>
+      <id>test-fixtures</id>
       <activation>
         <property>
           <name>!quick</name>
