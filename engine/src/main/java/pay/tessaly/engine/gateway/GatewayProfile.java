@@ -88,12 +88,18 @@ public record GatewayProfile(
             throw new IllegalArgumentException("it must have the fields %s, may have %s, and has %s"
                     .formatted(new TreeSet<>(FIELDS), optional, fields.propertyNames()));
         }
+        return in(fields);
+    }
+
+    /** Passes over the fields that aren't a profile's. */
+    static GatewayProfile in(JsonNode fields, Feature... implied) {
+        List<String> given = Stream.of(implied).map(Json::name).toList();
         return new GatewayProfile(
                 time(fields, "held_up_ms"),
                 time(fields, "search_lag_ms"),
                 flag(fields, "lists_captures"),
                 flag(fields, "promises_bounds"),
-                featuresWith(name -> fields.has(name) && flag(fields, name)));
+                featuresWith(name -> given.contains(name) || (fields.has(name) && flag(fields, name))));
     }
 
     /** Those whose names pass the test. */
@@ -172,6 +178,11 @@ public record GatewayProfile(
     /** How much longer than with the standard profile it takes until a search shows all that was sent. */
     public long extraWaitMs() {
         return Math.max(0, untilVisibleMs() - STANDARD.untilVisibleMs());
+    }
+
+    /** With a shorter lifetime, a key could be forgotten while a request under it is still held up. */
+    public long leastKeyTtlMs() {
+        return GatewayScheduler.MIN_KEY_TTL_MS + extraWaitMs();
     }
 
     /** From deciding to send a request until it can no longer run. */

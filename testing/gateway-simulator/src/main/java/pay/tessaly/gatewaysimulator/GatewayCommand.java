@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Statement;
 import pay.tessaly.gatewaysimulator.rules.Preset;
 import pay.tessaly.http.Identity;
 import picocli.CommandLine;
@@ -37,6 +38,12 @@ public final class GatewayCommand implements Callable<Integer> {
 
     @Option(names = "--key-ttl", paramLabel = "TIME", description = "How long keys are kept: 40s, 15m, 24h.")
     private String keyTtl = "24h";
+
+    @Option(
+            names = "--account",
+            paramLabel = "ID",
+            description = "The account that its profile states. Without it, each start with no state is a new account.")
+    private @Nullable String account;
 
     @Option(names = "--threads", description = "Event loops.")
     private int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
@@ -80,6 +87,7 @@ public final class GatewayCommand implements Callable<Integer> {
                     secret("TPAY_GATEWAY_KEY"),
                     secret("TPAY_WEBHOOK_SECRET"),
                     schedule,
+                    Statement.ofAccount(account),
                     state == null ? null : new StateFile(state));
         } catch (IllegalArgumentException | UncheckedIOException e) {
             spec.commandLine().getErr().println("tpay gateway: " + e.getMessage());

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Statement;
 import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.Handler;
@@ -28,7 +29,7 @@ public final class GatewayServer implements AutoCloseable {
     private final HttpServer server;
 
     public GatewayServer(InetSocketAddress address, int threads, String key, String webhookSecret, Schedule schedule) {
-        this(address, null, false, threads, key, webhookSecret, schedule, null);
+        this(address, null, false, threads, key, webhookSecret, schedule, Statement.TRUTH, null);
     }
 
     GatewayServer(
@@ -39,6 +40,7 @@ public final class GatewayServer implements AutoCloseable {
             String key,
             String webhookSecret,
             Schedule schedule,
+            Statement statement,
             @Nullable StateFile state) {
         this.state = state;
         WallClock clock = WallClock.start();
@@ -48,6 +50,7 @@ public final class GatewayServer implements AutoCloseable {
                 ? state.load(withSalt, clock.nowUs())
                 : withSalt.apply(new SecureRandom().nextLong());
         gateway.schedule(schedule, clock.nowUs());
+        gateway.state(statement);
         loops = EventLoops.create("gateway", threads);
         Function<EventLoop, Handler> handlers = loop -> gateway.handler(new LoopSurroundings(loop, clock));
         try {
@@ -67,6 +70,11 @@ public final class GatewayServer implements AutoCloseable {
     private static String authority(InetSocketAddress bound, int port) {
         return NetUtil.toSocketAddressString(
                 bound.getAddress().isAnyLocalAddress() ? "localhost" : bound.getHostString(), port);
+    }
+
+    /** Replaces what its profile says. */
+    public void state(Statement statement) {
+        gateway.state(statement);
     }
 
     public int port() {

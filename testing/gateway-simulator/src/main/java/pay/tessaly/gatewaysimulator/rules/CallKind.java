@@ -16,6 +16,7 @@ enum CallKind {
     SETTLEMENTS(null),
     CLOSE_KEY(null),
     HOLDS(null),
+    PROFILE(null),
     UNKNOWN(null);
 
     static final String READ_PREFIX = "/v1/operations/";
@@ -31,6 +32,7 @@ enum CallKind {
         if (request.method().equals("GET")) {
             return switch (path) {
                 case "/v1/operations" -> SEARCH;
+                case "/v1/profile" -> PROFILE;
                 case "/v1/holds" -> HOLDS;
                 case "/v1/settlements" -> SETTLEMENTS;
                 default -> path.startsWith(READ_PREFIX) ? READ : UNKNOWN;

@@ -9,6 +9,7 @@ import pay.tessaly.gatewaysimulator.model.ControlJson;
 import pay.tessaly.gatewaysimulator.model.FeedBreak;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Statement;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -55,6 +56,7 @@ final class ControlApi {
             case "PUT /sim/weather" -> schedule(Schedule.steady(weather(body(request, ObjectNode.class))));
             case "PUT /sim/schedule" -> schedule(body(request, Schedule.class));
             case "PUT /sim/breaches" -> breach(body(request, Breaches.class));
+            case "PUT /sim/profile" -> state(body(request, ObjectNode.class));
             case "PUT /sim/key-check" -> turn(request, gateway::checkKeys);
             case "PUT /sim/dispute-check" -> turn(request, enabled -> gateway.book.declinesDisputedRefunds = enabled);
             case "PUT /sim/ids" -> lengthen(body(request, Ids.class));
@@ -96,6 +98,13 @@ final class ControlApi {
     private Response schedule(Schedule schedule) {
         gateway.schedule(schedule, worker.nowUs());
         return json(worker.weather());
+    }
+
+    /** A field that is left out stays as it is, and null brings the truth back. */
+    private Response state(ObjectNode changes) {
+        ObjectNode fields = ControlJson.MAPPER.valueToTree(gateway.statement());
+        gateway.state(ControlJson.MAPPER.treeToValue(fields.setAll(changes), Statement.class));
+        return json(gateway.statement());
     }
 
     private Response breach(Breaches wanted) {

@@ -49,6 +49,8 @@ final class PaymentApi implements Handler {
             drop(kind, request);
         } else if (!worker.gateway().accepts(request)) {
             answer(kind, SimulatedGateway.UNAUTHORIZED, respond);
+        } else if (kind != CallKind.PROFILE && worker.gateway().profile.isForAnotherAccount(request)) {
+            answer(kind, Profile.OTHER_ACCOUNT, respond);
         } else if (!worker.gateway().hasCapacity(weather, worker.nowUs())) {
             answer(kind, worker.dice().chance(0.5) ? THROTTLED : THROTTLED_WITH_HINT, respond);
         } else if (worker.dice().chance(worker.gateway().breaches().proxy500())) {
@@ -136,6 +138,7 @@ final class PaymentApi implements Handler {
                 int page = query.text("after").isEmpty() ? 0 : (int) query.number("after", 0, 0, book.log.pages());
                 yield new Work.Answer("", () -> json.holds(page));
             }
+            case PROFILE -> new Work.Answer("", worker.gateway()::statedProfile);
             case CLOSE_KEY -> writes.close(request);
             case SETTLEMENTS -> {
                 Query query = Query.of(request);

@@ -14,6 +14,7 @@ import pay.tessaly.gatewaysimulator.model.Breaches;
 import pay.tessaly.gatewaysimulator.model.DumpPage;
 import pay.tessaly.gatewaysimulator.model.GatewayStats;
 import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Statement;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Headers;
@@ -32,6 +33,7 @@ public final class SimulatedGateway {
     private static final Response HEALTHY = new Response(200, Headers.JSON, "{}".getBytes(UTF_8));
 
     final Book book;
+    final Profile profile;
     final TextIndex keys;
 
     /** They are kept for good, whatever becomes of {@link #keys}. */
@@ -63,6 +65,7 @@ public final class SimulatedGateway {
         this.webhookSecret = parseSecret(webhookSecret);
         this.salt = salt;
         this.book = new Book(salt, stripes);
+        this.profile = new Profile(salt);
         this.keys = new TextIndex(stripes);
         this.closedKeys = new TextIndex(stripes);
     }
@@ -101,6 +104,24 @@ public final class SimulatedGateway {
         breaches = from;
         book.voidSparesChallenge = from.voidSparesChallenge();
         book.noFailureRows = from.noFailureRows();
+    }
+
+    /** Replaces what its profile says. */
+    public void state(Statement statement) {
+        profile.state(statement);
+    }
+
+    public Statement statement() {
+        return profile.statement();
+    }
+
+    public String account() {
+        return profile.account();
+    }
+
+    /** It states the promised lifetime of keys, whatever it breaches. */
+    Response statedProfile() {
+        return profile.answer(conditions.keyTtlUs() / 1000);
     }
 
     /** The base URL under which it shows challenges to shoppers. */

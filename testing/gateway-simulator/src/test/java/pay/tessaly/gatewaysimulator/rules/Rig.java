@@ -87,8 +87,11 @@ final class Rig implements Surroundings {
     }
 
     Call send(String method, String target, String key, String json) {
+        return send(method, target, Headers.of("authorization", "Bearer key", "idempotency-key", key), json);
+    }
+
+    Call send(String method, String target, Headers headers, String json) {
         var call = new Call();
-        var headers = Headers.of("authorization", "Bearer key", "idempotency-key", key);
         var request =
                 new Request(method, target, headers, json.replace('\'', '"').getBytes(UTF_8));
         handler.handle(request, response -> call.response = response);

@@ -94,6 +94,18 @@ public final class CardGateway implements Surroundings {
                         time.random().nextLong(),
                         List.of(URI.create("http://cluster"))),
                 nowUs());
+        // Two gateways with one salt are still two accounts.
+        state("{\"closes_keys\": false, \"account\": \"acct-%x-%d\"}".formatted(salt, world.nextAccount()));
+    }
+
+    /** Changes these fields of the profile that it serves, and nothing that it does. With {@code withheld} it serves none. */
+    public void state(String json) {
+        Response answer = control("PUT", "/sim/profile", json);
+        Violation.unless(answer.status() == 200, "the gateway can't state %s: %s", json, answer.bodyText());
+    }
+
+    public String account() {
+        return gateway.account();
     }
 
     public static URI urlOf(int place) {
@@ -147,6 +159,7 @@ public final class CardGateway implements Surroundings {
     /** Until then, nodes without a profile find no call that closes keys, so most runs play the protocol's least. */
     public void showClosing() {
         showsClosing = true;
+        state("{\"closes_keys\": true}");
         world.watchGateway();
     }
 

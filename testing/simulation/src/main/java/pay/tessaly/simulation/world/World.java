@@ -50,6 +50,7 @@ public final class World {
     private boolean watchesGateway;
     private boolean hasNewAccounts;
     private @Nullable GatewayProfile gatewayProfile;
+    private int accounts;
     private int foundingGateways = 1;
     private int keyHashBits = NodeConfig.KEY_HASH_BITS;
 
@@ -98,6 +99,11 @@ public final class World {
     /** For every machine that is added from now on. */
     public void declare(GatewayProfile profile) {
         gatewayProfile = profile;
+        gateways.forEach(each -> each.state("{\"closes_keys\": %s}".formatted(closesKeys())));
+    }
+
+    int nextAccount() {
+        return ++accounts;
     }
 
     /** From their next start, nodes check and try out even a single gateway, as real ones do. */
