@@ -37,7 +37,7 @@ final class Readiness {
     /** Empty if it is ready. */
     String whyNot() {
         if (!view.hasPlacement()) {
-            return "this node has joined no cluster yet; a new one needs init";
+            return "this node has joined no cluster yet; if the cluster has lost its disks, bring it back with `tpay restore`; only a new one needs init";
         }
         Placement placement = view.placement();
         String why = whyNotInStateMachine(placement);

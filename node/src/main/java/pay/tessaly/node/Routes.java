@@ -86,7 +86,7 @@ final class Routes {
         routes.add(VerifyRoute.ROUTE);
         routes.add(JournalExport.route());
         routes.addAll(new NodeRoutes(node, meters).routes());
-        routes.addAll(new ClusterRoutes(node).routes());
+        routes.addAll(new ClusterRoutes(node, gateways.links()).routes());
         routes.addAll(ConsoleRoutes.of(node, overviews, sandbox));
         routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
         routes.addAll(BreakRoutes.ALL);

@@ -72,7 +72,7 @@ record ArchiveRoutes(ArchiveControl archive) {
                                 () -> leave(exchange)));
     }
 
-    private static String addressIn(Fields body, String field) {
+    static String addressIn(Fields body, String field) {
         String url = body.text(field);
         if (url.isEmpty() || url.length() > MAX_URL_CHARS || url.chars().anyMatch(Character::isISOControl)) {
             throw Problem.invalid(field, "must be 1 to " + MAX_URL_CHARS + " characters, none of them a control");

@@ -24,6 +24,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.SilentZones;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
+import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -35,11 +36,13 @@ public final class ClusterRoutes {
 
     private final Node node;
     private final ClusterInspector inspector;
+    private final EarlierClusters earlier;
 
     /** Whether this node has asked for the founding, and has yet to say that it happened. */
     private final AtomicBoolean asked = new AtomicBoolean();
 
-    public ClusterRoutes(Node node) {
+    public ClusterRoutes(Node node, GatewayLinks links) {
+        earlier = new EarlierClusters(node, links);
         this.node = node;
         inspector = new ClusterInspector(node);
     }
@@ -48,6 +51,7 @@ public final class ClusterRoutes {
         List<Route> routes = new ArrayList<>(new ArchiveRoutes(node.archive()).routes());
         routes.addAll(List.of(
                 new Route("POST", "/v1/cluster/init", Route.Access.SETUP, this::init)
+                        .judging("archive_url")
                         .that(Trait.SERVES_IN_STANDBY, Trait.NEEDS_NO_DIRECTORY),
                 new Route("GET", "/v1/cluster", Route.Access.READ, this::status).that(Trait.NEEDS_NO_DIRECTORY),
                 LeaderZoneRoutes.SET,
@@ -84,8 +88,16 @@ public final class ClusterRoutes {
     }
 
     private void init(Exchange exchange) {
-        Fields body = exchange.body(
-                Set.of("nodes", "replicas", "directory_replicas", "checkout_shards", "ledger_shards", "await_archive"));
+        Fields body = exchange.body(Set.of(
+                "nodes",
+                "replicas",
+                "directory_replicas",
+                "checkout_shards",
+                "ledger_shards",
+                "await_archive",
+                "archive_url",
+                "ignore_earlier_cluster"));
+        String storeUrl = body.has("archive_url") ? ArchiveRoutes.addressIn(body, "archive_url") : "";
         int nodes = (int) body.whole("nodes", Shard.MIN_REPLICAS, MAX_NODES);
         int replicas = replicas(body, "replicas", Shard.MIN_REPLICAS, nodes);
         Founding founding = ShardKinds.founding(
@@ -102,14 +114,21 @@ public final class ClusterRoutes {
                     json -> showTolerance(
                             exchange.placement(),
                             json.writeBooleanProperty("created", asked.getAndSet(false))
+                                    .writePOJOProperty("unread_gateways", earlier.unread())
                                     .writeStringProperty(
                                             "cluster", exchange.placement().clusterName())));
         } else if (node.view().hasPlacement()) {
             throw Problem.unavailable("the shards are electing their first leaders");
+        } else if (body.flag("ignore_earlier_cluster")) {
+            found(founding);
         } else {
-            asked.set(true);
-            throw Problem.unavailable(node.found(founding));
+            earlier.requireNone(exchange, storeUrl, () -> found(founding));
         }
+    }
+
+    private void found(Founding founding) {
+        asked.set(true);
+        throw Problem.unavailable(node.found(founding));
     }
 
     /** 0 if it is left to the cluster. */

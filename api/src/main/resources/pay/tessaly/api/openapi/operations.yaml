@@ -22,7 +22,7 @@ calls:
   POST /v1/cluster/init:
     operationId: initCluster
     summary: Found the cluster
-    description: It answers 503 until the cluster serves, so repeat it. On a cluster that exists it changes nothing.
+    description: It answers 503 until the cluster serves, so repeat it. On a cluster that exists it changes nothing. If the store or a gateway's feed shows an earlier cluster, it gets 409 `earlier_cluster`.
     body: Founding
     answers: {200: Founded}
   GET /v1/cluster:
@@ -278,12 +278,15 @@ schemas:
       checkout_shards: {type: integer, minimum: 1}
       ledger_shards: {type: integer, minimum: 1}
       await_archive: {type: boolean, description: Answer 503 to payments and other changes until an archive is on or canceled.}
+      archive_url: {type: string, description: 'The store that the archive is to be in, which is searched for an earlier cluster.'}
+      ignore_earlier_cluster: {type: boolean, description: "Found it whatever the store and the gateways show. An earlier cluster's order that is sent again is then charged again."}
   Founded:
     type: object
     required: [created, cluster]
     properties:
       created: {type: boolean}
       cluster: {type: string}
+      unread_gateways: {type: array, items: {type: string}, description: Those whose feeds couldn't be searched for an earlier cluster.}
       replicas: {type: integer}
       directory_replicas: {type: integer}
       survives: {$ref: FaultTolerance}

@@ -1,6 +1,7 @@
 package pay.tessaly.cli.local;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.AdminClient.Answer;
@@ -63,7 +64,7 @@ public final class Founding {
             }
         }
 
-        String json(boolean awaitsArchive) {
+        ObjectNode json() {
             ObjectNode body = JsonMapper.shared().createObjectNode().put("nodes", nodes);
             if (checkoutShards != null) {
                 body.put("checkout_shards", checkoutShards);
@@ -77,14 +78,11 @@ public final class Founding {
             if (directoryReplicas != null) {
                 body.put("directory_replicas", directoryReplicas);
             }
-            if (awaitsArchive) {
-                body.put("await_archive", true);
-            }
-            return body.toString();
+            return body;
         }
     }
 
-    public record Outcome(boolean created, String cluster, Survival survival) {}
+    public record Outcome(boolean created, String cluster, Survival survival, List<String> unreadGateways) {}
 
     public interface Call {
         Answer send() throws InterruptedException;
@@ -97,15 +95,39 @@ public final class Founding {
         this.progress = progress;
     }
 
-    /** @param awaitsArchive whether a new cluster is to take no work until its archive is on */
-    public Outcome init(AdminClient node, Shape shape, boolean awaitsArchive) throws InterruptedException {
-        JsonNode answer = retry(() -> node.send("POST", "/v1/cluster/init", shape.json(awaitsArchive)))
+    /**
+     * For a cluster whose gateway is simulated, so that an earlier one does no harm.
+     *
+     * @param awaitsArchive whether a new cluster is to take no work until its archive is on
+     */
+    Outcome initLocal(AdminClient node, Shape shape, boolean awaitsArchive) throws InterruptedException {
+        return init(node, shape.json().put("await_archive", awaitsArchive).put("ignore_earlier_cluster", true));
+    }
+
+    /** @param archiveUrl if there is one, a new cluster takes no work until its archive is on */
+    public Outcome init(AdminClient node, Shape shape, @Nullable String archiveUrl, boolean ignoresEarlier)
+            throws InterruptedException {
+        ObjectNode body = shape.json();
+        if (archiveUrl != null) {
+            body.put("await_archive", true).put("archive_url", archiveUrl);
+        }
+        return init(node, ignoresEarlier ? body.put("ignore_earlier_cluster", true) : body);
+    }
+
+    private Outcome init(AdminClient node, ObjectNode body) throws InterruptedException {
+        JsonNode answer = retry(() -> node.send("POST", "/v1/cluster/init", body.toString()))
                 .json();
         if (!answer.path("created").isBoolean()) {
             throw new CommandFailure("the answer to init didn't come from a Tessaly Pay node");
         }
         return new Outcome(
-                answer.path("created").asBoolean(), answer.path("cluster").asString(), new Survival(answer));
+                answer.path("created").asBoolean(),
+                answer.path("cluster").asString(),
+                new Survival(answer),
+                answer.path("unread_gateways")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .toList());
     }
 
     public void awaitReady(AdminClient node) throws InterruptedException {

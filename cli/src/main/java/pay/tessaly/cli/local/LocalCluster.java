@@ -131,7 +131,7 @@ public final class LocalCluster implements Closeable {
     public Survival start(@Nullable Archiving archiving) throws InterruptedException {
         processes().forEach(Child::start);
         Founding founding = new Founding(START_TIMEOUT, this::requireNoCrash, System.out::println);
-        Survival survival = founding.init(admin(nodes.getFirst()), spec.shape(), archiving != null)
+        Survival survival = founding.initLocal(admin(nodes.getFirst()), spec.shape(), archiving != null)
                 .survival();
         if (archiving != null) {
             // First, since no shard starts while an archive that is on is missing.

@@ -41,6 +41,13 @@ public final class InitCommand implements Callable<Integer> {
             description = "Let nothing wait for the archive. A restore then loses the last seconds.")
     private boolean trailing;
 
+    @Option(
+            names = "--ignore-earlier-cluster",
+            description =
+                    "Found it although the store or a gateway's account shows an earlier cluster. Any order of that one which is sent"
+                            + " again is charged again, so restore a cluster that was lost instead.")
+    private boolean ignoresEarlier;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "When to give up. Default: ${DEFAULT-VALUE}.")
     private int timeoutSeconds = 600;
 
@@ -52,7 +59,7 @@ public final class InitCommand implements Callable<Integer> {
         AdminClient node = access.client();
         String archiveUrl = archive == null ? null : ArchiveEnabling.addressOf(archive);
         Founding founding = new Founding(Duration.ofSeconds(timeoutSeconds), () -> {}, System.out::println);
-        Founding.Outcome outcome = founding.init(node, shards.shape(nodes), archive != null);
+        Founding.Outcome outcome = founding.init(node, shards.shape(nodes), archiveUrl, ignoresEarlier);
         System.out.println(
                 outcome.created()
                         ? "Founded cluster " + outcome.cluster() + "."
@@ -60,6 +67,10 @@ public final class InitCommand implements Callable<Integer> {
                                 + (archive == null ? "; nothing was changed." : "."));
         founding.awaitReady(node);
         if (outcome.created()) {
+            outcome.unreadGateways()
+                    .forEach(url -> System.out.println("The feed at " + url
+                            + " couldn't be read, so nothing shows whether an earlier cluster used that account."
+                            + " If one did, stop these nodes and restore it."));
             awaitPreferredLeaders(node);
         }
         if (archiveUrl != null) {

@@ -67,14 +67,18 @@ final class ScratchSale {
 
     /** On the loop. It goes on for as long as that does. */
     void start() {
-        send("POST", "/v1/cluster/init", "{\"nodes\":3,\"checkout_shards\":3,\"ledger_shards\":3}", founded -> {
-            if (founded) {
-                loop.every(ACT_MS, this::nextAct);
-                fill();
-            } else {
-                loop.schedule(5 * PAUSE_MS, this::start);
-            }
-        });
+        send(
+                "POST",
+                "/v1/cluster/init",
+                "{\"nodes\":3,\"checkout_shards\":3,\"ledger_shards\":3,\"ignore_earlier_cluster\":true}",
+                founded -> {
+                    if (founded) {
+                        loop.every(ACT_MS, this::nextAct);
+                        fill();
+                    } else {
+                        loop.schedule(5 * PAUSE_MS, this::start);
+                    }
+                });
     }
 
     /** A node is missing for the last act of each round. */

@@ -48,6 +48,12 @@ public record References(String cluster) {
                 : new OperationRef(parsed.kind, parsed.owner.toString(), parsed.part.toString(), parsed.attempt);
     }
 
+    /** The name of the cluster that made a reference, or empty if none did. */
+    static String clusterOf(String reference) {
+        String name = reference.split(":", 2)[0];
+        return name.matches("[0-9a-z]{1,13}") && new References(name).parse(reference) != null ? name : "";
+    }
+
     /** An {@link OperationRef} whose ids lie in its reference. */
     public record Parsed(OperationRef.Kind kind, Text owner, Text part, int attempt) {}
 

@@ -238,6 +238,11 @@ public final class ArchiveControl {
         loop.execute(() -> check.open(url, then));
     }
 
+    /** Gives the folders of the clusters that have used a store, or why it can't. It answers on the first reactor. */
+    public void listClusters(String url, Consumer<List<String>> then, Consumer<String> failed) {
+        check.listClusters(url, then, failed);
+    }
+
     /** The setting that starts a new epoch in a store that has been {@linkplain #open opened}. */
     public ArchiveSetting newEpoch(Placement placement, String url, boolean waits) {
         ArchiveSetting last = ArchiveSetting.latest(placement);

@@ -66,6 +66,19 @@ public final class StoreCheck implements NodeReports.Question {
         new Opening(url, store, then).start();
     }
 
+    void listClusters(String url, Consumer<List<String>> then, Consumer<String> failed) {
+        try {
+            ObjectStore.then(
+                    stores.apply(url).list(""),
+                    loop,
+                    top -> then.accept(
+                            Names.clustersIn(top).stream().map(Names::root).toList()),
+                    failure -> failed.accept(String.valueOf(failure.getMessage())));
+        } catch (IllegalArgumentException wrong) {
+            failed.accept(String.valueOf(wrong.getMessage()));
+        }
+    }
+
     private Names names() {
         return new Names(reactor.view().clusterId());
     }

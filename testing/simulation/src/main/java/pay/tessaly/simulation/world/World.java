@@ -89,7 +89,7 @@ public final class World {
                 + ", \"directory_replicas\": " + shape.directoryReplicas()
                 + (shape.checkoutShards() == 0 ? "" : ", \"checkout_shards\": " + shape.checkoutShards())
                 + (shape.ledgerShards() == 0 ? "" : ", \"ledger_shards\": " + shape.ledgerShards())
-                + '}';
+                + ", \"ignore_earlier_cluster\": true}";
         time.passMs(50);
         Reply reply = client.await("POST", "/v1/cluster/init", founding);
         Violation.unless(reply.isSuccess(), "init failed: %s", reply);

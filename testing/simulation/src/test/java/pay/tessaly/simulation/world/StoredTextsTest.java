@@ -55,6 +55,7 @@ class StoredTextsTest {
 
     /** Addresses, secrets and names that another system or an earlier call has chosen. An operator can't give them a prefix. */
     private static final List<String> TAKEN_AS_GIVEN = List.of(
+            "POST /v1/cluster/init archive_url",
             "POST /v1/restore/fail ids",
             "POST /v1/restore/gateways names",
             "POST /v1/restore/holds references",

@@ -1,0 +1,120 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.host.Loop;
+
+/**
+ * Looks for any cluster's payment in a gateway's settlement feed. A feed may have billions of rows, so it reads only the first and
+ * the last {@link #ROWS_AT_EACH_END}. A cluster that was lost wrote the last ones.
+ */
+public final class EarlierPayments {
+    static final int ROWS_AT_EACH_END = 10_000;
+
+    private static final int PAGE_ROWS = 1000;
+    private static final long MAX_ROWS = 1L << 40;
+    private static final long REPEAT_MS = 1000;
+
+    /** For one page, with its repeats. */
+    private static final long PATIENCE_MS = 5000;
+
+    /**
+     * @param cluster the name in the payment that was found, or empty
+     * @param isWhole false if the feed couldn't be read
+     */
+    public record Finding(String cluster, boolean isWhole) {}
+
+    private final Settlements feed;
+    private final Loop loop;
+    private final CompletableFuture<Finding> finding = new CompletableFuture<>();
+    private int pagesRead;
+
+    private EarlierPayments(Settlements feed, Loop loop) {
+        this.feed = feed;
+        this.loop = loop;
+    }
+
+    /** It must be called on the feed's loop, and answers there. */
+    public static CompletableFuture<Finding> in(Settlements feed, Loop loop) {
+        var search = new EarlierPayments(feed, loop);
+        search.scan(0, ROWS_AT_EACH_END, () -> search.findEnd(ROWS_AT_EACH_END, MAX_ROWS));
+        return search.finding;
+    }
+
+    private void scan(long afterSeq, long endSeq, Runnable ifMore) {
+        if (afterSeq >= endSeq) {
+            ifMore.run();
+            return;
+        }
+        read(afterSeq, PAGE_ROWS, rows -> {
+            if (rows < PAGE_ROWS) {
+                findNone();
+            } else {
+                scan(afterSeq + rows, endSeq, ifMore);
+            }
+        });
+    }
+
+    /** The feed has at least {@code least} rows, and at most {@code most}. */
+    private void findEnd(long least, long most) {
+        if (most - least <= PAGE_ROWS) {
+            scan(least - ROWS_AT_EACH_END, most, this::findNone);
+            return;
+        }
+        long tried = Math.min(2 * least, (least + most) / 2);
+        read(tried, 1, rows -> findEnd(rows > 0 ? tried : least, rows > 0 ? most : tried));
+    }
+
+    private void findNone() {
+        finding.complete(new Finding("", true));
+    }
+
+    /** @param then is given the number of rows, unless one of them is a cluster's */
+    private void read(long afterSeq, int limit, IntConsumer then) {
+        int before = pagesRead;
+        loop.schedule(PATIENCE_MS, () -> {
+            if (pagesRead == before) {
+                finding.complete(new Finding("", false));
+            }
+        });
+        tryToRead(before, afterSeq, limit, then);
+    }
+
+    /** Attempts overlap, so that a lost request doesn't pass for a silent gateway. */
+    private void tryToRead(int before, long afterSeq, int limit, IntConsumer then) {
+        if (finding.isDone() || pagesRead != before) {
+            return;
+        }
+        loop.schedule(REPEAT_MS, () -> tryToRead(before, afterSeq, limit, then));
+        feed.read(
+                afterSeq,
+                limit,
+                page -> {
+                    Integer rows = pagesRead == before ? examine(page) : null;
+                    if (rows != null) {
+                        pagesRead++;
+                        then.accept(rows);
+                    }
+                },
+                _ -> {});
+    }
+
+    /** Null if the search is over, or the page broke off. */
+    private @Nullable Integer examine(Iterator<Settlements.Row> page) {
+        int rows = 0;
+        try {
+            for (; page.hasNext(); rows++) {
+                String cluster = References.clusterOf(page.next().reference());
+                if (!cluster.isEmpty()) {
+                    finding.complete(new Finding(cluster, true));
+                }
+            }
+        } catch (Settlements.Unfinished | MalformedException _) {
+            return null;
+        }
+        return finding.isDone() ? null : rows;
+    }
+}
