@@ -18,7 +18,9 @@ Now a manual checkout that the backup doesn't have as authorized needs its shop'
 | Undo the manual one too | The gateway has the same record if its shopper passed in time. Every such hold since the backup would be voided, though its goods may have shipped |
 | Put the deadline in the authorization's metadata | It counts from the gateway's answer, so the request can't have it. Not every adapter dates a pass, and a cancel has no deadline |
 
-**Open.** Until its shop decides, such a hold reads `authorized`, though the lost cluster may have shown it as `compensating`. Three builds tried to end that.
+**The read.** Until its shop decided, such a hold read `authorized` with no sign of doubt, though the lost cluster may have shown it as `compensating`. It now has `hold_in_doubt: true` in every read, list and new event, by the
+rule that refuses its capture. A hold from the backup stays unwritten on disk, so its shard gives readers a copy that knows of the restore (`Restoration.shown`). Events from before the backup keep what was true then.
+A cluster that release 0.5 restored has no era and refuses no capture, but shows the field too. Three earlier builds had tried to change the status instead.
 
 | Build | Result |
 | --- | --- |
@@ -26,6 +28,6 @@ Now a manual checkout that the backup doesn't have as authorized needs its shop'
 | It reads `pending` until it is confirmed | Every honest hold since the backup goes back from `authorized` for as long. Two of three seeds of `lost-history` failed |
 | Its reads and repeats get 409 `hold_in_doubt` | The open test passes. But every honest manual order then gets a 409 when it is sent again, though it is booked, and a shop that takes that for a lost order places a second hold. Lists and events weren't covered. Taken out |
 
-**Cost.** One more call for each such hold, which reads `authorized` until its shop decides. A shopper who was at the bank's page during the backup and the restore must order again.
+**Cost.** One more call for each such hold. A shopper who was at the bank's page during the backup and the restore must order again.
 
-**Tests.** In `UntracedTest`: `aChallengeThatTimedOutWithoutAVoidIsNotRevived`, `norIsAManualOneThatWasPassedSinceCaptured`, `norOneThatWasCanceledBeforeItsAuthorizationAnswered` and `aChallengeInTheBackupThatWasCanceledWithoutAVoidIsNotCharged`. `norDoesItReadAsAuthorized` is expected to fail.
+**Tests.** In `UntracedTest`: `aChallengeThatTimedOutWithoutAVoidIsNotRevived`, `norIsAManualOneThatWasPassedSinceCaptured`, `norOneThatWasCanceledBeforeItsAuthorizationAnswered` and `aChallengeInTheBackupThatWasCanceledWithoutAVoidIsNotCharged`. `HoldInDoubtTest` checks the field, and the suite `restored-legs` finds the planted bug `doubt-not-shown`.

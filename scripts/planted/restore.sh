@@ -24,4 +24,5 @@ plant failed-late-as-declined lost-history checkout/Restoration 'saved.row() != 
 plant refund-again-after-end lost-history checkout/Clawbacks 'shard.restoration().takesFactsAsLate()' false
 plant leg-terms-forgotten restored-legs checkout/Reinstatement 'sellerOf(leg), terms,' 'sellerOf(leg), LegTerms.WHOLE,'
 plant leg-void-undoes restored-legs checkout/Reinstatement '&& hasLegsThatEndAlone(voiding)' '&& voiding == null && hasLegsThatEndAlone(voiding)'
+plant doubt-not-shown restored-legs api/Views 'Restoration.isHoldInDoubt(checkout)' false
 plant capture-before-resume restored-legs recovery/Recovery 'isNewCapture.test(checkout)' false

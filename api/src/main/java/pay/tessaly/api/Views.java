@@ -10,6 +10,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.HiddenUndoing;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.checkout.Restoration;
 import pay.tessaly.money.journal.Adjustment;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
@@ -106,6 +107,9 @@ public final class Views {
         NoteViews.checkout(checkout, json);
         if (checkout.awaitsCaptureRequest()) {
             json.writeStringProperty("hold_expires_at", Json.time(checkout.timesOutAtMs()));
+        }
+        if (Restoration.isHoldInDoubt(checkout)) {
+            json.writeBooleanProperty("hold_in_doubt", true);
         }
         ThreeDSecureJson.write(checkout, json);
         if (checkout.isFinal()) {

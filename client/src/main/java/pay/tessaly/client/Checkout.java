@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * @param reason why it is being undone, once that is decided
  * @param holdExpiresAt when a manual checkout is voided unless it has been captured
+ * @param holdInDoubt whether a restore may have lost its cancel, so that it must be confirmed before a capture
  * @param action what its shopper must do, while the status is {@code REQUIRES_ACTION}
  * @param refunded by refunds that have succeeded or are pending
  */
@@ -28,6 +29,7 @@ public record Checkout(
         List<Leg> legs,
         @Nullable String gateway,
         @Nullable Instant holdExpiresAt,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean holdInDoubt,
         @Nullable Action action,
         @Nullable String declineCode,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long refunded,

@@ -173,6 +173,7 @@ schemas:
         type: string
         format: date-time
         description: While a manual checkout waits for its capture, when it is voided instead. `timeout_s` starts at the capture.
+      hold_in_doubt: {type: boolean, description: 'Present if a restore may have lost a cancel or timeout of this manual checkout. Its capture gets 409 `hold_in_doubt` until it is confirmed.'}
       finished_at: {$ref: Time}
       gateway: {type: string, description: The one in use. It can change only while the status is pending.}
       payment_methods: {type: array, items: {$ref: PaymentMethod}, description: Left out wherever payment_method is.}

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -14,6 +15,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.leader.RunGate;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
@@ -74,6 +76,7 @@ public final class RunDriver {
     }
 
     public void tick() {
+        followRestore();
         if (!stepping) {
             step();
         }
@@ -98,6 +101,19 @@ public final class RunDriver {
             List<Run> open = List.copyOf(finance.runs().open());
             finishIfOver(open.get(Math.floorMod(runsPolled++, open.size())));
         }
+    }
+
+    /** The lost cluster's pending payouts are booked last of all, just before payouts are opened. */
+    private void followRestore() {
+        Placement placement = reactor.view().placement();
+        if (RecoveryStage.of(placement) != RecoveryStage.LIVE
+                && finance.sweeps().mustLearnOfRestore(placement.clusterId())) {
+            propose(new FinanceCommand.Restored(placement.clusterId()));
+        }
+        finance.sweeps().open().stream()
+                .filter(sweep -> sweep.hasRecoveredToCount() && !PayoutGate.isAhead(placement))
+                .findFirst()
+                .ifPresent(sweep -> propose(new FinanceCommand.CountRecovered(sweep.run())));
     }
 
     /** Every payout of a run starts here. The oldest run that can start any goes first. */

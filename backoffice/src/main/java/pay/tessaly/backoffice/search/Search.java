@@ -186,7 +186,7 @@ final class Search {
     private void offerUnrecorded(Saga saga, List<Hits.Hit> open) {
         long place = placeInMemory(saga.key(), new Hits.Hit(0, saga).createdAtMs());
         if (place < next) {
-            open.add(new Hits.Hit(place, saga));
+            open.add(new Hits.Hit(place, shard.shown(saga)));
         }
     }
 
@@ -284,7 +284,7 @@ final class Search {
         // The history still has old copies of the checkouts that a split has taken away.
         Saga saga = shard.ownership().owns(Stored.idIn(key)) ? shard.find(key) : null;
         if (saga != null) {
-            hits.add(new Hits.Hit(place, saga));
+            hits.add(new Hits.Hit(place, shard.shown(saga)));
         }
     }
 }

@@ -147,7 +147,8 @@ public final class Inspector {
     }
 
     private Inspection inspect(Checkout checkout) {
-        return new Inspection(checkout, dispatcher.progress(checkout), checkout.waitingSinceMs());
+        return new Inspection(
+                (Checkout) orchestrator.shown(checkout), dispatcher.progress(checkout), checkout.waitingSinceMs());
     }
 
     private Inspection inspectStuck(WaitRank rank) {

@@ -50,7 +50,7 @@ final class Watches {
     void await(String key, Predicate<Saga> until, long holdMs, Consumer<Answer> reply) {
         Saga saga = sagas.find(key);
         if (saga == null || until.test(saga)) {
-            show(key, saga == null ? Verdict.NOT_FOUND : saga, reply);
+            show(key, saga == null ? Verdict.NOT_FOUND : sagas.shown(saga), reply);
         } else if (count >= MAX_WATCHES) {
             reply.accept(Answer.overloaded("too many requests are waiting"));
         } else {
@@ -88,7 +88,7 @@ final class Watches {
             if (due.test(watch)) {
                 each.remove();
                 count--;
-                show(watch.key, requireNonNull(sagas.find(watch.key)), watch.reply);
+                show(watch.key, sagas.shown(requireNonNull(sagas.find(watch.key))), watch.reply);
             }
         }
         return watches.isEmpty();

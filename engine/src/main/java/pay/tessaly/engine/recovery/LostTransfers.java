@@ -29,6 +29,7 @@ import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.SagaStateMachine;
 
 /**
@@ -188,12 +189,22 @@ final class LostTransfers {
             save(decline);
             awaitFeed(call, decline, reactor.loop().nowMs(), isHeld, otherwise);
         } else if (own == null && isOfRun(ref) && other.amount() > 0 && other.isFor(other.amount(), call.currency())) {
-            var taken = new LedgerCommand.PayOut(ref.owner(), ref.part(), call.currency(), other.amount())
-                    .at(call.gateway());
-            book(new LedgerCommand.BookPayOut(taken, ""), isHeld, otherwise);
+            book(givingWay(call, other), isHeld, otherwise);
         } else {
             otherwise.run();
         }
+    }
+
+    /**
+     * The run's first making has used the key for another amount. If that was declined, it moved no money, and reserving it could take the
+     * seller's balance below zero. So the new payout fails in its place, and the next run pays the seller.
+     */
+    private static Command givingWay(GatewayCall call, GatewayOperation first) {
+        OperationRef ref = call.ref();
+        var taken = new LedgerCommand.PayOut(ref.owner(), ref.part(), call.currency(), first.amount());
+        return first.traceStatus() == Trace.Status.DECLINED
+                ? Command.settle(new Outcome(ref, Outcome.Result.DECLINED, ""))
+                : new LedgerCommand.BookPayOut(taken.at(call.gateway()), "");
     }
 
     private static boolean isOfRun(OperationRef ref) {

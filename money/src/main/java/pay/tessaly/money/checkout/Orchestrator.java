@@ -88,8 +88,13 @@ public final class Orchestrator implements SagaStateMachine, Part {
 
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
-        Context context = context(nowMs, effects);
-        return switch (CheckoutCommand.readCommitted(command)) {
+        Reply reply = apply(CheckoutCommand.readCommitted(command), context(nowMs, effects));
+        return reply instanceof Checkout checkout ? shown(checkout) : reply;
+    }
+
+    private Reply apply(CheckoutCommand command, Context context) {
+        long nowMs = context.nowMs();
+        return switch (command) {
             case CheckoutCommand.Submit(String id, Order order, Origin origin, boolean provedNew) ->
                 submit(id, order, origin, provedNew ? null : checkouts.find(id), false, context);
             case CheckoutCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
@@ -118,7 +123,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> checkout.cancel(reason, context), context);
             case CheckoutCommand.WakeDue(boolean urgent, int limit) -> {
-                checkouts.wakeDue(urgent, nowMs, limit, ownership::owns, effects);
+                checkouts.wakeDue(urgent, nowMs, limit, ownership::owns, context.effects());
                 yield Verdict.OK;
             }
             case CheckoutCommand.Park(List<String> ids) -> {
@@ -481,7 +486,17 @@ public final class Orchestrator implements SagaStateMachine, Part {
         if (ChargebackAllocation.isKey(key)) {
             return clawbacks.showAllocation(key);
         }
-        return FullRefund.isKey(key) ? refunding.showFull(key) : holderOf(key).show(key);
+        if (FullRefund.isKey(key)) {
+            return refunding.showFull(key);
+        }
+        return restoration.count() > 0 && isOpen(key) && find(key) instanceof Checkout hold
+                ? shown(hold)
+                : holderOf(key).show(key);
+    }
+
+    @Override
+    public Saga shown(Saga saga) {
+        return restoration.shown(saga);
     }
 
     private Sagas<?> holderOf(String key) {

@@ -68,10 +68,32 @@ public final class Restoration implements Encodable {
         return count > 0 && shard.find(sagaKey) instanceof Checkout checkout && doubts(checkout);
     }
 
-    /** The cancel of one leg among several makes no call, and nor does that of an order with no card. One before the authorization is shown before its void. */
     public boolean mayHaveLostCancel(Checkout checkout) {
-        return (!checkout.vouchedFor || checkout.resent || checkout.restores != count)
-                && count > 0
+        return mayHaveLostCancel(checkout, count);
+    }
+
+    /** The same for a reader, who has a checkout from {@link #shown} or from an event, and not its shard. */
+    public static boolean isHoldInDoubt(Checkout checkout) {
+        return mayHaveLostCancel(checkout, checkout.restores);
+    }
+
+    /** A hold from the backup isn't written again until something happens to it. So readers get a copy that knows of the restore. */
+    public Saga shown(Saga saga) {
+        if (!(saga instanceof Checkout checkout && checkout.restores != count && mayHaveLostCancel(checkout))) {
+            return saga;
+        }
+        Encoder bytes = new Encoder();
+        checkout.write(bytes);
+        Checkout copy = Checkout.read(checkout.key(), new Decoder(bytes.toBytes()));
+        copy.restores = count;
+        copy.vouchedFor = false;
+        return copy;
+    }
+
+    /** The cancel of one leg among several makes no call, and nor does that of an order with no card. One before the authorization is shown before its void. */
+    private static boolean mayHaveLostCancel(Checkout checkout, int restores) {
+        return restores > 0
+                && (!checkout.vouchedFor || checkout.resent || checkout.restores != restores)
                 && checkout.awaitsCaptureRequest()
                 && (checkout.order().legCount() > 1 || !checkout.order().needsCard() || checkout.lostItsWait);
     }

@@ -73,6 +73,8 @@ public final class Finance implements Encodable {
             case FinanceCommand.StartSweep(String run, Terms terms) -> sweeps.start(run, terms);
             case FinanceCommand.StopSweep(String run) -> sweeps.stop(run);
             case FinanceCommand.Advance step -> sweeps.advance(step, nowMs, effects);
+            case FinanceCommand.Restored(long clusterId) -> sweeps.restored(clusterId);
+            case FinanceCommand.CountRecovered(String run) -> sweeps.countRecovered(run, nowMs, effects);
             case FinanceCommand.CountGatewayFunds(int gateways) -> {
                 gatewayFunds.countOld(gateways);
                 if (gatewayFunds.startClaims()) {

@@ -144,6 +144,22 @@ public sealed interface FinanceCommand extends Encodable {
         }
     }
 
+    /** The shard is part of this restored cluster, so it may book payouts of a run that the run itself never starts. */
+    record Restored(long clusterId) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
+
+    /** One step of {@link Sweeps#countRecovered}. Every payout of the lost cluster's must be booked by now. */
+    record CountRecovered(String run) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
+
     record AddSchedule(String id, Schedule.Plan plan) implements FinanceCommand {}
 
     record StopSchedule(String id) implements FinanceCommand {}
@@ -196,6 +212,8 @@ public sealed interface FinanceCommand extends Encodable {
             case MoveMisplaced(List<Misplaced> all) -> out.number(25).list(all, Misplaced::write);
             case AddSchedule(String id, Schedule.Plan plan) ->
                 plan.write(out.number(11).text(id));
+            case Restored(long clusterId) -> out.number(30).number(clusterId);
+            case CountRecovered(String run) -> out.number(31).text(run);
             case StopSchedule(String id) -> out.number(12).text(id);
             case StartDueRuns() -> out.number(13);
             case Delivered(long number) -> out.number(14).number(number);
@@ -230,6 +248,8 @@ public sealed interface FinanceCommand extends Encodable {
             case 18 -> new CountGatewayFunds(in.count());
             case 19 -> new ReleaseHoldOnce(ReleaseHold.readTerms(in), in.number());
             case 25 -> new MoveMisplaced(in.list(Misplaced::read));
+            case 30 -> new Restored(in.number());
+            case 31 -> new CountRecovered(in.text());
             default -> throw MalformedException.unknown("finance command", tag);
         };
     }

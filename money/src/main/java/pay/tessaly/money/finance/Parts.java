@@ -105,6 +105,13 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
         return kept;
     }
 
+    /** For a seller who is waiting. A canceled run keeps the part for as long as a restore may yet book it. */
+    void adoptOrGiveUp(long nowMs, Effects effects) {
+        if (!adopt(nowMs, effects) && sweep.canceled && !sweep.awaitsRecovered) {
+            drop(Fate.CANCELED);
+        }
+    }
+
     /** Returns whether a restore has booked the waiting part, as the lost cluster made it. It then counts as started. */
     private boolean adopt(long nowMs, Effects effects) {
         Divided parts = sweep.partsOf(seller);
@@ -201,9 +208,7 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
         if (sweeps.letsPartsWait()) {
             sweep.waiting.add(seller);
             plan(next);
-            if (!adopt(nowMs, effects) && sweep.canceled) {
-                drop(Fate.CANCELED);
-            }
+            adoptOrGiveUp(nowMs, effects);
         } else {
             startAtOnce(next, nowMs, effects);
         }

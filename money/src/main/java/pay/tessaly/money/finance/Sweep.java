@@ -61,6 +61,12 @@ public final class Sweep {
 
     boolean canceled;
 
+    /** In a restored shard: whether it has yet to count what the lost cluster paid under its ids. Since V0_7. */
+    boolean awaitsRecovered;
+
+    /** How many accounts beyond the examined ones that count has passed. */
+    int recounted;
+
     Sweep(String run, Terms terms, Progress progress) {
         this.run = run;
         this.terms = terms;
@@ -72,7 +78,11 @@ public final class Sweep {
     }
 
     public boolean hasPayoutsToStart() {
-        return hasAccountsLeft() || !waiting.isEmpty();
+        return hasAccountsLeft() || (!canceled && !waiting.isEmpty());
+    }
+
+    public boolean hasRecoveredToCount() {
+        return awaitsRecovered && !hasAccountsLeft();
     }
 
     public String run() {
@@ -106,7 +116,8 @@ public final class Sweep {
     /** The first of the waiting sellers whose gateway isn't shut. */
     public List<String> ready(GatewaySet shut, int limit) {
         return waiting.stream()
-                .filter(seller -> !shut.has(partsOf(seller).later.getFirst().place()))
+                .filter(seller ->
+                        !canceled && !shut.has(partsOf(seller).later.getFirst().place()))
                 .limit(limit)
                 .toList();
     }
@@ -140,6 +151,9 @@ public final class Sweep {
             divided.values().forEach(parts -> out.number(parts.dropped).choice(parts.why));
             out.list(waiting, (seller, to) -> to.text(seller));
         }
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            out.flag(awaitsRecovered).number(recounted);
+        }
     }
 
     static Sweep read(Decoder in, FeatureLevel level) {
@@ -153,6 +167,10 @@ public final class Sweep {
             sweep.divided.replaceAll(
                     (_, parts) -> new Divided(parts.payoutId, parts.later, in.number(), in.choice(Fate.ALL)));
             sweep.waiting.addAll(in.list(Decoder::text));
+        }
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            sweep.awaitsRecovered = in.flag();
+            sweep.recounted = in.count();
         }
         return sweep;
     }

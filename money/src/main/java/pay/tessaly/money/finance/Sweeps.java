@@ -56,6 +56,9 @@ public final class Sweeps implements Encodable {
     private final Payer payer;
     private final Holds holds;
 
+    /** The id of the last restored cluster that this shard has been in, or 0. */
+    private long restoredAs;
+
     Sweeps(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, Payer payer, Holds holds) {
 
         this.history = history;
@@ -105,6 +108,7 @@ public final class Sweeps implements Encodable {
         if (!open.containsKey(run) && finished.find(run) == null) {
             Sweep sweep = new Sweep(run, terms, new Progress());
             sweep.progress.accounts = accounts().size();
+            sweep.awaitsRecovered = restoredAs != 0;
             open.put(run, sweep);
             fileIfOver(sweep);
         }
@@ -115,10 +119,48 @@ public final class Sweeps implements Encodable {
         Sweep sweep = open.get(run);
         if (sweep != null) {
             sweep.canceled = true;
-            if (letsPartsWait()) {
+            sweep.awaitsRecovered = restoredAs != 0;
+            if (letsPartsWait() && !sweep.awaitsRecovered) {
                 List.copyOf(sweep.divided.keySet())
                         .forEach(seller -> parts(sweep, seller).drop(Fate.CANCELED));
             }
+            fileIfOver(sweep);
+        }
+        return Verdict.OK;
+    }
+
+    public boolean mustLearnOfRestore(long clusterId) {
+        return restoredAs != clusterId && level.get().atLeast(FeatureLevel.V0_7);
+    }
+
+    Reply restored(long clusterId) {
+        if (restoredAs != clusterId) {
+            restoredAs = clusterId;
+            open.values().forEach(sweep -> sweep.awaitsRecovered = true);
+        }
+        return Verdict.OK;
+    }
+
+    /**
+     * Counts the lost cluster's payouts to the sellers whom the run will never reach, because it was canceled or their accounts were opened
+     * after it was made again. Its summary would otherwise lack payouts that its list has. Nothing starts.
+     */
+    Reply countRecovered(String run, long nowMs, Effects effects) {
+        Sweep sweep = open.get(run);
+        if (sweep == null || !sweep.hasRecoveredToCount()) {
+            return Verdict.OK;
+        }
+        List<SellerAccounts> accounts = accounts();
+        for (int left = MAX_STEP_ACCOUNTS; left > 0 && sweep.progress.examined + sweep.recounted < accounts.size(); ) {
+            SellerAccounts next = accounts.get(sweep.progress.examined + sweep.recounted++);
+            left -= next.costOfReading();
+            if (next.currency().equals(sweep.currency())) {
+                parts(sweep, next.seller()).adoptAll(0, nowMs, effects);
+            }
+        }
+        if (sweep.progress.examined + sweep.recounted == accounts.size()) {
+            sweep.awaitsRecovered = false;
+            List.copyOf(sweep.waiting).forEach(seller -> parts(sweep, seller).adoptOrGiveUp(nowMs, effects));
             fileIfOver(sweep);
         }
         return Verdict.OK;
@@ -317,7 +359,7 @@ public final class Sweeps implements Encodable {
     }
 
     private void fileIfOver(Sweep sweep) {
-        if (!sweep.progress.over && !sweep.hasAccountsLeft() && sweep.pending.isEmpty()) {
+        if (!sweep.progress.over && !sweep.hasAccountsLeft() && !sweep.awaitsRecovered && sweep.pending.isEmpty()) {
             sweep.progress.over = true;
             open.remove(sweep.run);
             finished.add(sweep.run, sweep.progress);
@@ -331,9 +373,13 @@ public final class Sweeps implements Encodable {
     @Override
     public void write(Encoder out) {
         out.list(open.values(), (sweep, to) -> sweep.write(to, level.get()));
+        if (level.get().atLeast(FeatureLevel.V0_7)) {
+            out.number(restoredAs);
+        }
     }
 
     void load(Decoder in) {
         in.list(from -> Sweep.read(from, level.get())).forEach(sweep -> open.put(sweep.run, sweep));
+        restoredAs = level.get().atLeast(FeatureLevel.V0_7) ? in.number() : 0;
     }
 }

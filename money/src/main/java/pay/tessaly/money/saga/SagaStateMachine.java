@@ -16,6 +16,11 @@ public interface SagaStateMachine {
     /** See {@link Sagas#show}. */
     Reply show(String key);
 
+    /** The saga as a reader must see it. */
+    default Saga shown(Saga saga) {
+        return saga;
+    }
+
     void forEachOpenSaga(Consumer<Saga> action);
 
     SpoiledKeys spoiledKeys();

@@ -77,7 +77,8 @@ public final class RestoredLegs extends RestoreScenario {
         expect(client.await("GET", "/v1/checkouts/undone", ""), "/reason", "capture_declined");
         resume(steps);
         expect(post("half/legs/c/capture", ""), "/code", "hold_in_doubt");
-        post("half/confirm", "");
+        expect(client.await("GET", "/v1/checkouts/half", ""), "/hold_in_doubt", "true");
+        expect(post("half/confirm", ""), "/hold_in_doubt", "");
         expect(post("half/legs/c/capture", ""), "/legs/2/status", "captured");
         for (String id : List.of("forgotten", "half")) {
             expect(post(id + "/legs/a/cancel", ""), "/code", "leg_already_captured");

@@ -110,7 +110,6 @@ class RepeatedRunTest {
     }
 
     @Test
-    @ExpectedToFail(value = "remade-run-omits-paid-sellers", withExceptions = AssertionError.class)
     void andThoseOfARunThatIsCanceledAgain() {
         shop.sell("first", "a");
         shop.backUp();
@@ -121,13 +120,79 @@ class RepeatedRunTest {
         shop.steps.book();
         shop.call("POST", "/v1/payout-runs/monday/cancel", "");
         shop.steps.resume("{}");
+        shop.world.time().passMs(5000);
 
-        assertThat(shop.world
-                        .client()
-                        .get("/v1/payout-runs/monday")
-                        .at("/paid/amount")
-                        .asLong())
-                .isEqualTo(1000);
+        assertThat(summaryOf("monday")).isEqualTo("canceled, having paid 1000");
+    }
+
+    /** Its cancel comes before the provider's list, which alone shows the payout. */
+    @Test
+    void andThoseThatAreBookedOnlyAfterItsCancel() {
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
+        run("monday");
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        run("monday");
+        shop.call("POST", "/v1/payout-runs/monday/cancel", "");
+        shop.world.machines().forEach(Machine::kill);
+        shop.world.machines().forEach(Machine::start);
+        shop.steps.nameKnownGateways();
+        shop.steps.require(
+                "pending",
+                "{\"references\": [\"" + shop.world.placement().orElseThrow().clusterName() + ":p:a:run-monday:1\"]}");
+        shop.steps.require("payouts", "{\"old_nodes\": \"destroyed\"}");
+        shop.world.time().passMs(500_000);
+
+        assertThat(summaryOf("monday")).isEqualTo("canceled, having paid 1000");
+        assertThat(shop.made(OperationType.PAYOUT)).hasSize(1);
+    }
+
+    @Test
+    void andThoseOfSellersWhoseFirstSaleIsSentAgainAfterIt() {
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.sell("second", "b");
+        run("monday");
+        shop.restoreAndPromote();
+        run("monday");
+        shop.order("second", "", "b");
+        shop.steps.await("can_resume");
+        shop.steps.book();
+        shop.steps.resume("{}");
+        shop.world.time().passMs(10_000);
+
+        assertThat(summaryOf("monday")).isEqualTo("completed, having paid 2000");
+    }
+
+    @Test
+    void aDeclinedPayoutOfItsFirstMakingIsNotReservedBeyondTheBalance() {
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"decline_payout\": 1}"));
+        run("monday");
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.refund("first", "a", 600);
+        run("monday");
+        shop.world.time().passMs(20_000);
+
+        JsonNode entries = shop.world.client().get("/v1/journal").path("entries");
+        assertThat(entries.valueStream()
+                        .filter(each -> each.path("kind").asString().equals("payout_reserved")))
+                .isNotEmpty()
+                .allSatisfy(each ->
+                        assertThat(each.at("/postings/0/debit").asLong()).isEqualTo(400));
+        assertThat(summaryOf("monday")).isEqualTo("completed, having paid 0");
+        run("tuesday");
+        assertThat(shop.made(OperationType.PAYOUT)).map(OperationRecord::amount).containsExactly(400L);
+        shop.assertBooksAgree();
+    }
+
+    private String summaryOf(String run) {
+        JsonNode summary = shop.world.client().get("/v1/payout-runs/" + run);
+        return summary.path("status").asString() + ", having paid " + summary.at("/paid/amount");
     }
 
     /** The first making left a stored error under the key, for another amount. */
