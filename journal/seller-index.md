@@ -45,6 +45,8 @@ two shards' clocks may differ by any amount, and a refund can come months later.
   ways, at most 1,024 entries a call, until it finds it. A bad clock costs time and never the answer; a test sets the
   clocks a day apart.
 
+An open checkout's sale may be in the ledger before the checkout hears so. [The list then asks both shards](bugs/entries-omit-a-posted-sale.md).
+
 The search is slower than I guessed: 35 ms at the median for a seller with 14,000 sales a second, in a store that was
 loaded under overload, where completions presumably trailed their postings by hundreds of milliseconds. Storing each
 sale's position in the checkout would make it one read, for about 5 bytes a leg. A rare read didn't seem worth that.

@@ -24,7 +24,7 @@ calls:
   GET /v1/checkouts/{id}/entries:
     operationId: getCheckoutEntries
     summary: A checkout's entries, with those of its refunds
-    description: Oldest first. Without `limit` it gives all.
+    description: Oldest first. It has every entry that was posted before the call, and `next` skips none that is posted later. Without `limit` it gives all.
     query: [after]
     parameters:
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000}}
@@ -235,7 +235,7 @@ schemas:
     required: [checkout, final, entries]
     properties:
       checkout: {$ref: Id}
-      final: {type: boolean, description: "Whether the checkout has ended. Until then a sale that is posted may be left out, so read from the start again."}
+      final: {type: boolean, description: "Whether the checkout has ended, so that all its sales are posted."}
       next: {type: string}
       more: {type: boolean}
       entries: {type: array, items: {$ref: Entry}}

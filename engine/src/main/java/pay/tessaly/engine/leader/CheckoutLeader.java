@@ -35,6 +35,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.OwedSale;
 import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.saga.GatewayNumber;
@@ -304,6 +305,12 @@ public final class CheckoutLeader extends SagaLeader {
     Reply answer(Query query) {
         if (query instanceof Query.Inspect inspect) {
             return inspector.answer(inspect.query(), context.reactor().loop().wallMs());
+        }
+        if (query instanceof Query.OwedSales(String id) && orchestrator.find(id) instanceof Checkout checkout) {
+            List<OwedSale> owed = OwedSale.mayExistFor(checkout)
+                    ? orchestrator.outbox().salesOf(id, context.shard().index())
+                    : List.of();
+            return Reply.of(out -> checkout.write(out.list(owed, OwedSale::write)));
         }
         return Verdict.NOT_FOUND;
     }

@@ -171,7 +171,8 @@ public final class LedgerLeader extends SagaLeader {
                         dispatcher.pendingAs(operation),
                         (ref, to) -> LedgerQuery.payout(ledger, Saga.key(ref.owner(), ref.part()))
                                 .write(to)));
-            case Query.Find _, Query.AwaitLeg _, Query.OpenAt _, Query.Inspect _ -> Verdict.NOT_FOUND;
+            case Query.Find _, Query.AwaitLeg _, Query.OwedSales _, Query.OpenAt _, Query.Inspect _ ->
+                Verdict.NOT_FOUND;
         };
     }
 }

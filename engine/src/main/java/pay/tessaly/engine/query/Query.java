@@ -55,6 +55,9 @@ public sealed interface Query extends Encodable {
         }
     }
 
+    /** Gives a checkout's {@linkplain pay.tessaly.money.checkout.OwedSale sales in the outbox}, and then the checkout. Since V0_7. */
+    record OwedSales(String checkout) implements Query {}
+
     record SellerTotals(String seller, String currency) implements Query {}
 
     record ShardTotals() implements Query {}
@@ -94,6 +97,7 @@ public sealed interface Query extends Encodable {
                 out.number(position).number(limit);
             }
             case OpenAt(int place, long page) -> out.number(81).number(place).number(page);
+            case OwedSales(String checkout) -> out.number(85).text(checkout);
             case ShardTotals() -> out.number(2);
             case JournalFrom(long position, int limit) ->
                 out.number(3).number(position).number(limit);
@@ -112,6 +116,7 @@ public sealed interface Query extends Encodable {
             case 3 -> new JournalFrom(in.number(), in.count());
             case 30 -> new JournalBetween(Span.read(in), in.number(), in.count());
             case 81 -> new OpenAt(in.count(), in.number());
+            case 85 -> new OwedSales(in.text());
             case 50 -> new Inspect(InspectionQuery.read(in));
             default -> throw MalformedException.unknown("query", tag);
         };

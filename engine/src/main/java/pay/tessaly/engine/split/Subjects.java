@@ -39,6 +39,7 @@ public final class Subjects {
         return switch (query) {
             case Query.Find find -> find.key();
             case Query.AwaitLeg leg -> leg.checkout();
+            case Query.OwedSales owed -> owed.checkout();
             case Query.Inspect(InspectionQuery.FailedLate asked) -> asked.id();
             case Query.Inspect(InspectionQuery asked) -> asked instanceof InspectionQuery.One one ? one.id() : null;
             case Query.SellerTotals _,

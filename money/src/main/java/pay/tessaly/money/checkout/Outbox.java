@@ -90,6 +90,22 @@ public final class Outbox implements Encodable {
         return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from, new EncodedEntries(batch));
     }
 
+    /** @param source this shard's own stream */
+    public List<OwedSale> salesOf(String checkout, int source) {
+        List<OwedSale> sales = new ArrayList<>();
+        for (Backlog queue : queues) {
+            long number = queue.acknowledged;
+            for (Owed owed : queue.entries) {
+                number++;
+                if (owed.kind == EntryKind.SALE && owed.checkout().equals(checkout)) {
+                    int stream = number <= queue.sharedUpTo ? parentStream : source;
+                    sales.add(new OwedSale(owed.entry().seller(), stream, number));
+                }
+            }
+        }
+        return sales;
+    }
+
     public boolean holds(Predicate<Entry> which) {
         return queues.stream()
                 .anyMatch(queue -> queue.entries.stream().map(Owed::entry).anyMatch(which));

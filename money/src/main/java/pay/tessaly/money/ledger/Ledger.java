@@ -40,6 +40,7 @@ import pay.tessaly.money.saga.Sagas;
 import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.statement.LedgerMark;
 
 /** One ledger shard: the journal, balances and payouts of a range of sellers. It sums to zero on its own. */
 public final class Ledger implements SagaStateMachine, Part, Payer {
@@ -131,6 +132,10 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     /** The number of the last entry that it has from the checkout shard with this index. */
     public long postedUpTo(int source) {
         return postedUpTo.getOrDefault(source, 0L);
+    }
+
+    public LedgerMark mark() {
+        return new LedgerMark(history.end(), new TreeMap<>(postedUpTo));
     }
 
     /** Entries arrive at least once. The mark moves in the same commit as their postings, which makes that once. */

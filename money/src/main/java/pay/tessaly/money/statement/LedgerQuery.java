@@ -52,6 +52,9 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives {@link Journal#closedBeforeMs}. */
     record ClosedBefore() implements LedgerQuery {}
 
+    /** Gives a {@link LedgerMark}. Since V0_7. */
+    record Mark() implements LedgerQuery {}
+
     /** Gives the {@link Funds} of a deferred leg. */
     record FundsOf(String checkout, String seller) implements LedgerQuery {}
 
@@ -103,6 +106,7 @@ public sealed interface LedgerQuery extends Encodable {
                 Reply.of(journal.quarterHours().between(fromMs, toMs, position));
             case SortPeriod(long fromMs, long toMs, long position, int gateways) ->
                 Reply.of(journal.quarterHours().sortBetween(fromMs, toMs, position, gateways));
+            case Mark() -> Reply.of(ledger.mark());
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
             case FundsOf(String checkout, String seller) -> {
                 Funds funds = ledger.pending().find(checkout, seller);
@@ -153,6 +157,7 @@ public sealed interface LedgerQuery extends Encodable {
             case SortPeriod(long fromMs, long toMs, long position, int gateways) ->
                 out.number(65).number(fromMs).number(toMs).number(position).number(gateways);
             case ClosedBefore() -> out.number(10);
+            case Mark() -> out.number(11);
             case FundsOf(String checkout, String seller) ->
                 out.number(30).text(checkout).text(seller);
             case PendingLegs(String seller, Positions from, int limit) -> {
@@ -178,6 +183,7 @@ public sealed interface LedgerQuery extends Encodable {
             case 40 -> new PayoutsWith(in.text(), in.count());
             case 5 -> new TotalsAtEndOf(in.number());
             case 10 -> new ClosedBefore();
+            case 11 -> new Mark();
             case 30 -> new FundsOf(in.text(), in.text());
             case 31 -> new PendingLegs(in.text(), Positions.read(in), in.count());
             case 32 -> new Accounts(in.text(), in.flag(), in.count(), in.count());

@@ -22,6 +22,8 @@ final class Sellers {
     private static final List<String> AWKWARD_CARDS =
             List.of("tok_decline_second_capture", "tok_decline_capture", "tok_decline", "tok_timeout");
 
+    private static final int STATEMENT_READS = 20;
+
     private final World world;
     private final Timeline time;
     private final List<MarketOrder> orders = new ArrayList<>();
@@ -141,10 +143,33 @@ final class Sellers {
 
     /** A leg that reads as captured acknowledges its sale, though its checkout may stay open for days. */
     private void lookForSale(MarketOrder order, Leg leg, Reply shown) {
-        if (!shown.body().path("per_leg").asBoolean(false)
-                || !order.legIn(shown.body(), leg).path("status").asString("").equals("captured")) {
-            return;
+        String status = shown.body().path("per_leg").asBoolean(false)
+                ? order.legIn(shown.body(), leg).path("status").asString("")
+                : "";
+        if (status.equals("captured")) {
+            requireSale(order, leg, shown);
+        } else if (status.equals("capturing")) {
+            watchStatement(order, leg, STATEMENT_READS);
         }
+    }
+
+    /** A statement shows a sale before its checkout has heard that it is posted. */
+    private void watchStatement(MarketOrder order, Leg leg, int readsLeft) {
+        call("GET", "/v1/sellers/" + leg.seller() + "/statement?currency=USD&order=newest&limit=3", "", statement -> {
+            if (statement
+                    .body()
+                    .path("entries")
+                    .valueStream()
+                    .anyMatch(entry -> LegAudit.isSaleOf(entry, leg)
+                            && entry.path("checkout").asString().equals(order.id))) {
+                requireSale(order, leg, statement);
+            } else if (readsLeft > 1) {
+                watchStatement(order, leg, readsLeft - 1);
+            }
+        });
+    }
+
+    private void requireSale(MarketOrder order, Leg leg, Reply shown) {
         call(
                 "GET",
                 order.path() + "/entries",
