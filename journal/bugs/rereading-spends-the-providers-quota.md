@@ -10,4 +10,4 @@
 
 **Cost.** A pass takes ten times as long.
 
-**Test.** `RereadingTest.anOldOperationIsReadTooAtALimitedPace`.
+**Test.** `RereadingTest.aLongReadingKeepsItsPaceAndTheNextLeaderGoesOnWithIt`.

@@ -13,12 +13,11 @@
 **With an adapter that serves no failure rows,** `recover` also booked a lost refund or payout from its row, although it had failed since. Each such row is now searched for before the resume: `LostFailuresTest.oneThatNobodySendsAgainCostsItsSellerNothing`.
 
 **Until 0.6 it was open** with such an adapter for a capture, refund or payout that had succeeded in the backup, and no cheap fix exists. Take two histories that differ only in whether one such operation failed after the backup.
-They have the same backup and the same feed, the callback was taken by the lost cluster, and the gateway lists nothing. Only a read of that very operation tells them apart (`LostFailuresTest.forThenOnlyThatOperationsOwnRecordShowsIt`).
+They have the same backup and the same feed, the callback was taken by the lost cluster, and the gateway lists nothing. Only a read of that very operation tells them apart.
 No time bounds a failure, so this holds for each operation, and a restore that is always right must read every one in the history before it pays its seller.
 
 At the 256 searches that a leader keeps in flight, and 100 ms each, that is over four days for a billion of them on one shard. That was the reason not to build it, but it costs only availability.
 
-**Now `LostFailures` does just that,** with 64 searches at a time on each shard, and only payouts wait for it. A long reading notes its position in the settings once a minute, so that a change of leader doesn't start it again.
-An adapter with `failure_rows` is spared it. `LostFailuresTest.andWithoutOne` and `soAreARefundAndAPayoutInTheBackup` show it.
+**In 0.6 each shard did just that,** and only payouts waited for it.
 
-**With an [archive](../restoring-the-archive.md) it is gone.** The proof above is about backups. The failure's callback is acknowledged only once its booking is stored: `TakeOverTest.aCaptureThatFailedWithoutARowStaysUndone`.
+**Since 0.7 every adapter writes the rows,** so only a history that began earlier is [read again, and only once](late-failure-without-callback-is-unseen.md): `RereadingTest.payoutsWaitForItAfterARestore`.

@@ -58,7 +58,7 @@ export async function reconciliationPage({ query }) {
         notice(
           "warn",
           "Late failures aren't covered",
-          "The gateway's profile doesn't promise failure_rows. A payment that failed after it had succeeded stays in the books until it is read again, if its callback was lost.",
+          "The payments from before release 0.7 are still being read again, since one may have failed with no row in the settlement feed.",
         ),
       status.feeds.map(
         ({ problem }) => problem && notice("warn", "The settlement feed can't be read", capital(problem)),

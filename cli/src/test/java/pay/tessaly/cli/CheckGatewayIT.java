@@ -19,8 +19,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.cli.adapter.CheckGatewayCommand;
 import pay.tessaly.cli.adapter.Finding;
 import pay.tessaly.cli.local.AdminClient;
@@ -69,23 +67,6 @@ class CheckGatewayIT {
                         .contains("FAILED")
                         .containsPattern(rows.get(row)[3]);
             }
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, FAILED", "false, LIMITED"})
-    void catchesAFailureThatHasNoRow(boolean isPromised, String verdict) throws Exception {
-        String declared = PROFILE.replace("'failure_rows': true", "'failure_rows': " + isPromised);
-        Path profile = Files.writeString(folder.resolve("profile.json"), json(declared));
-        try (GatewayServer gateway = gateway("{'no_failure_rows': true}", "{}", List.of())) {
-            failACapture(gateway);
-            String[] arguments = arguments(gateway, profile, "--watch=1").toArray(String[]::new);
-
-            Finding finding = CommandLine.populateCommand(new CheckGatewayCommand(), arguments)
-                    .run(ENVIRONMENT::get)
-                    .get("failures");
-
-            assertThat(String.valueOf(finding)).contains(verdict, "the feed has no row for that");
         }
     }
 

@@ -1,7 +1,5 @@
 package pay.tessaly.api.reconcile;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -16,12 +14,11 @@ import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.backoffice.reconcile.ShardStatus;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayRoster;
-import pay.tessaly.engine.gateway.ProfileInForce;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.engine.recovery.OldOperations;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -70,12 +67,7 @@ public final class StatusRoute {
             GatewayRoster roster = GatewayRoster.of(exchange.placement());
             var status = (ObjectNode)
                     Json.MAPPER.readTree(Json.object(json -> show(shards, accounts, atRest, positions, roster, json)));
-            GatewayProfile clusters = new ProfileInForce(exchange.reactor(), null).get();
-            status.put(
-                    "covers_late_failures",
-                    roster.all().stream()
-                            .allMatch(gateway -> requireNonNullElse(gateway.profile(), clusters)
-                                    .has(GatewayProfile.Feature.FAILURE_ROWS)));
+            status.put("covers_late_failures", !OldOperations.areUnread(exchange.placement()));
             exchange.respond(new Response(200, Headers.JSON, Json.MAPPER.writeValueAsBytes(Assessment.addTo(status))));
         };
         List<Shard> readers = exchange.placement().shards(ShardKinds.LEDGER).stream()

@@ -38,7 +38,7 @@ schemas:
     properties:
       reconciled: {type: boolean, description: Whether there is no objection.}
       objections: {type: array, items: {$ref: ReconciliationObjection}}
-      covers_late_failures: {type: boolean, description: "Whether the gateway's profile promises `failure_rows`. If not, the verdict says nothing of an operation that failed after it had succeeded."}
+      covers_late_failures: {type: boolean, description: "False until a cluster from before release 0.7 has read its old operations again. One of those may have failed with no row in the feed, and the verdict says nothing of that."}
       totals_match: {type: boolean}
       open_breaks: {$ref: Count}
       matched: {$ref: Count}

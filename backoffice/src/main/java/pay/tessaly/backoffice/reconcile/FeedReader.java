@@ -182,6 +182,10 @@ final class FeedReader {
         return reached[0];
     }
 
+    boolean isEmpty() {
+        return feed != null && feed.isEmpty();
+    }
+
     /** Whether a reader that starts from this position would distrust an empty feed as this one does. */
     boolean isWitnessedBy(Position saved) {
         return !canSaveWitness()

@@ -83,7 +83,6 @@ final class Matching {
     private final RowTicker ticker;
 
     private Consumer<OperationRef> onOpenSaga = _ -> {};
-    private DeclineJudge declines = (_, _, _) -> DeclineJudge.Worth.CONFIRMED;
     private TwinFeeds twins;
     private long turnMs;
     private long straggleAfterMs = STRAGGLE_AFTER_MS;
@@ -149,10 +148,6 @@ final class Matching {
     void standBy(Consumer<OperationRef> listener) {
         straggleAfterMs = 0;
         onOpenSaga = listener;
-    }
-
-    void judgeDeclinesBy(DeclineJudge judge) {
-        declines = judge;
     }
 
     void nameAccountsBy(IntFunction<List<Integer>> names) {
@@ -515,14 +510,7 @@ final class Matching {
             changed = true;
             return true;
         }
-        DeclineJudge.Worth decline = ref != null && state.failureRows().isLackingFor(row.movement(), ref)
-                ? declines.judge(keys.gatewayOf(row), ref, row.movement().id())
-                : DeclineJudge.Worth.CONFIRMED;
-        if (decline == DeclineJudge.Worth.UNKNOWN) {
-            leaveOpen(straggler);
-            return false;
-        }
-        if (decline == DeclineJudge.Worth.NEEDS_ROW) {
+        if (ref != null && state.failureRows().isLackingFor(row.movement(), ref)) {
             straggler.declinedMs = Math.min(straggler.declinedMs, turnMs);
             return isOverdue(straggler, straggler.declinedMs)
                     && !rows.has(row.with(row.movement().failure(), row.gateway()))

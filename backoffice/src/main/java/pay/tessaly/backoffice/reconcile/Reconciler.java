@@ -24,13 +24,12 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.AccountReader;
-import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayRoster;
-import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.part.Duty;
+import pay.tessaly.engine.recovery.OldOperations;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.Redirect;
@@ -113,7 +112,6 @@ final class Reconciler implements Duty {
                 new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
         matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
         matching.nameAccountsBy(place -> AccountReader.namesOf(reactor.view().newest(), place));
-        matching.judgeDeclinesBy(new SettledDeclines(reactor.loop(), context.gateways()));
         rollback = new RollbackCheck(
                 leader,
                 reactor.loop(),
@@ -231,10 +229,7 @@ final class Reconciler implements Duty {
         if (state.books().level().atLeast(FeatureLevel.V0_3)) {
             positions.values().forEach(keeper -> keeper.tick(nowMs));
         }
-        if (!leader.gate().isStandby()
-                && RecoveryStage.of(reactor.view().placement()).hasResumed()) {
-            positions.keySet().forEach(this::reread);
-        }
+        positions.keySet().forEach(this::reread);
     }
 
     /** A split may have moved the leg since its failure. */
@@ -248,18 +243,16 @@ final class Reconciler implements Duty {
         return true;
     }
 
+    /** Every adapter writes failure rows from V0_7 on. After a restore, a read must also come later than all that the lost cluster did. */
     private void reread(int place) {
-        GatewayScheduler gateway = context.gateways().at(place);
-        if (!roster().isClosed(place) && !gateway.gateway().profile().has(GatewayProfile.Feature.FAILURE_ROWS)) {
+        Placement placement = reactor.view().newest();
+        if (OldOperations.areUnread(placement, place)
+                && placement.featureLevel().atLeast(FeatureLevel.V0_7)
+                && !leader.gate().isStandby()
+                && RecoveryStage.isOutwaited(placement)) {
             rereadings
-                    .computeIfAbsent(place, _ -> {
-                        var sweep = new FeedSweep(
-                                reactor.loop(),
-                                context.feeds().get(place),
-                                () -> matching.cursors().get(place).takenSeq);
-                        return new Rereading(reactor.loop(), gateway, sweep, references, courier, state.failureRows());
-                    })
-                    .tick(roster().all().get(place).rates().all() > 0);
+                    .computeIfAbsent(place, _ -> new Rereading(context, place, references, courier))
+                    .tick(matching.cursors().get(place), reader(place).isEmpty());
         }
     }
 

@@ -6,11 +6,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Movement;
 
-/** Whether a late failure gets its row, as the profile may promise. No call makes an operation fail, so this looks for one that has. */
+/** Whether a late failure gets its row. No call makes an operation fail, so this looks for one that has. */
 final class FailureCheck {
     private static final int RECENT_OPERATIONS = 50;
     private static final long ROW_LAG_MS = 10_000;
@@ -25,7 +24,6 @@ final class FailureCheck {
     }
 
     Finding run() {
-        boolean isPromised = protocol.adapter().profile().has(GatewayProfile.Feature.FAILURE_ROWS);
         readOn();
         List<String> ids = List.copyOf(recent);
         List<Boolean> declined = ids.isEmpty()
@@ -35,17 +33,10 @@ final class FailureCheck {
                         .toList());
         for (int each = 0; each < ids.size(); each++) {
             String id = ids.get(each);
-            if (declined.get(each) && !getsItsRow(id)) {
-                String harm = id + " succeeded and is now declined, but the feed has no row for that: "
-                        + "a failure whose callback is lost would never be booked";
-                Breach.unless(!isPromised, () -> harm);
-                return Finding.limited(harm);
-            }
-        }
-        if (!isPromised) {
-            return Finding.limited(
-                    "the profile doesn't promise failure_rows, so reconcile can't vouch for late failures"
-                            + (failureRows.isEmpty() ? "" : "; the feed does have such rows"));
+            Breach.unless(
+                    !declined.get(each) || getsItsRow(id),
+                    () -> id + " succeeded and is now declined, but the feed has no row for that: "
+                            + "a failure whose callback is lost would never be booked");
         }
         return failureRows.isEmpty()
                 ? Finding.untested("the feed has no row for a late failure; have the provider fail a capture or refund "

@@ -264,8 +264,8 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                 report.path("open_breaks"));
         if (!report.path("covers_late_failures").asBoolean()) {
             OUT.println(
-                    "Late failures are NOT covered: the gateway's profile doesn't promise failure_rows, so an operation"
-                            + " that failed after it had succeeded stays in the books until it is read again, if its callback was lost.");
+                    "Late failures are NOT covered yet: the operations from before release 0.7 are still being read again,"
+                            + " since one may have failed with no row in the feed.");
         }
         if (!report.path("current").asBoolean()) {
             OUT.println("Reconciliation didn't reach the present within " + waitSeconds + " s.");

@@ -324,21 +324,39 @@ class CarelessAdapterTest {
     @Test
     void aChargebacksRowMustHaveItsCapturesReference() {
         Adapter bare = adapter(request -> request, answer -> answer.replaceAll(",chargeback,[^,]*,", ",chargeback,,"));
-        String capture =
-                bare.make(sandbox.capture(sandbox.hold(bare), 1)).path("id").asString();
-        Response disputed = bare.exchange(new Request(
-                "POST",
-                "/sim/chargebacks",
-                Headers.of("authorization", "Bearer key"),
-                ("{\"operation\": \"" + capture + "\"}").getBytes(UTF_8)));
-        assertThat(disputed.status()).isEqualTo(200);
-        Adapter.eventually(
-                "the chargeback's row",
-                () -> Optional.of(bare.get("/v1/settlements?after=0&limit=9").bodyText())
-                        .filter(page -> page.contains("chargeback")));
+        takeBackACapture(bare, "/sim/chargebacks", "chargeback");
 
         assertThatThrownBy(new DisputeCheck(new ProtocolChecks(bare, sandbox))::run)
                 .hasMessageContaining("lacks that capture's reference");
+    }
+
+    @Test
+    void aLateFailureMustHaveItsRow() {
+        Adapter plain = adapter(request -> request, answer -> answer);
+        Adapter careless =
+                adapter(request -> request, answer -> answer.replaceAll("(?m)^[0-9]+,[^,]*,capture_failure,.*\\R", ""));
+        takeBackACapture(plain, "/sim/failures", "capture_failure");
+
+        assertThat(new FailureCheck(new ProtocolChecks(plain, sandbox)).run().verdict())
+                .isEqualTo(Finding.Verdict.PASSED);
+        assertThatThrownBy(new FailureCheck(new ProtocolChecks(careless, sandbox))::run)
+                .hasMessageContaining("the feed has no row for that");
+    }
+
+    private void takeBackACapture(Adapter adapter, String control, String rowType) {
+        String capture = adapter.make(sandbox.capture(sandbox.hold(adapter), 1))
+                .path("id")
+                .asString();
+        Response taken = adapter.exchange(new Request(
+                "POST",
+                control,
+                Headers.of("authorization", "Bearer key"),
+                ("{\"operation\": \"" + capture + "\"}").getBytes(UTF_8)));
+        assertThat(taken.status()).isEqualTo(200);
+        Adapter.eventually(
+                "its row",
+                () -> Optional.of(adapter.get("/v1/settlements?after=0&limit=9").bodyText())
+                        .filter(page -> page.contains(rowType)));
     }
 
     private static Request withKey(Request request, String key) {

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 
@@ -83,7 +84,11 @@ final class Lobby {
                 ? olderNode().orElseGet(() -> founding.obstacle(members))
                 : "the nodes are still finding each other";
         send.accept(from, new Gossip.Waiting(founder, found));
-        return found.isEmpty() ? founding.place(loop.random().nextLong(1L << 47, 1L << 51), members) : null;
+        if (!found.isEmpty()) {
+            return null;
+        }
+        Placement first = founding.place(loop.random().nextLong(1L << 47, 1L << 51), members);
+        return first.with(first.shards(), ClusterLevel.founding(supports, first.settings()));
     }
 
     /** The cluster is founded at this build's level, and would turn that node away and then wait for it. */

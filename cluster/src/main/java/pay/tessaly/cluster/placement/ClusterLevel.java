@@ -16,6 +16,7 @@ import pay.tessaly.base.FeatureLevel;
 public record ClusterLevel(FeatureLevel required, FeatureLevel active) {
     private static final String REQUIRED = "feature-level-required";
     private static final String ACTIVE = "feature-level";
+    private static final String FOUNDED = "feature-level-founded";
 
     /** The level of a cluster that is founded by this build. */
     public static ClusterLevel at(FeatureLevel level) {
@@ -24,6 +25,20 @@ public record ClusterLevel(FeatureLevel required, FeatureLevel active) {
 
     static ClusterLevel in(Map<String, String> settings) {
         return new ClusterLevel(level(settings, REQUIRED), level(settings, ACTIVE));
+    }
+
+    /** The level at which the cluster's history began, through every restore. Releases before 0.7 didn't record it, and give the first. */
+    public static FeatureLevel foundedAt(Map<String, String> settings) {
+        return level(settings, FOUNDED);
+    }
+
+    /** These settings, for a cluster that {@code init} founds at this level. */
+    public static Map<String, String> founding(FeatureLevel level, Map<String, String> settings) {
+        Map<String, String> all = new HashMap<>(settings);
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            all.put(FOUNDED, Integer.toString(level.number()));
+        }
+        return all;
     }
 
     private static FeatureLevel level(Map<String, String> settings, String name) {

@@ -84,14 +84,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 sagas::find,
                 command -> reactor.router().write(context.shard().id(), command, _ -> {}));
         recovery = Recovery.ifNeeded(
-                reactor,
-                leader,
-                context.shard().id(),
-                sagas,
-                dispatcher,
-                context.gateways(),
-                context.feed(),
-                context.history());
+                reactor, leader, sagas, dispatcher, context.gateways(), context.feed(), context.history());
         calls = recovery == null ? new Calls.Direct(dispatcher) : recovery;
         sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(calls::inherit));
     }

@@ -54,7 +54,6 @@ public final class PayoutGate {
 
     public static Map<String, String> opening(Placement placement) {
         Map<String, String> changes = new TreeMap<>(NONE);
-        placement.settingsUnder(LostFailures.PROGRESS).keySet().forEach(name -> changes.put(name, ""));
         if (placement.settings().containsKey(FINISH_ASKED)) {
             changes.put(RecoveryStage.SETTING, "");
         }

@@ -47,7 +47,6 @@ public final class Recovery implements Calls {
     private final SincePromotion sincePromotion;
     private final Searches searches;
     private final LostTransfers lostTransfers;
-    private final LostFailures lostFailures;
     private final HeldCalls held;
     private final @Nullable DoubtedCheckouts doubted;
     private final Leader leader;
@@ -59,7 +58,6 @@ public final class Recovery implements Calls {
     private Recovery(
             Reactor reactor,
             Leader leader,
-            int shardId,
             SagaStateMachine sagas,
             CallDispatcher dispatcher,
             Gateways gateways,
@@ -73,7 +71,6 @@ public final class Recovery implements Calls {
         sincePromotion = new SincePromotion(reactor, gateways);
         searches = new Searches(reactor, leader, gateways, feed, sincePromotion);
         lostTransfers = new LostTransfers(reactor, leader, sagas, history, gateways, feed, searches, sincePromotion);
-        lostFailures = new LostFailures(reactor, leader, shardId, sagas, history, gateways, searches);
         held = new HeldCalls(reactor, leader, dispatcher, searches, lostTransfers, this::isOutdated);
         doubted = sagas instanceof Orchestrator shard
                 ? new DoubtedCheckouts(
@@ -88,7 +85,6 @@ public final class Recovery implements Calls {
     public static @Nullable Recovery ifNeeded(
             Reactor reactor,
             Leader leader,
-            int shardId,
             SagaStateMachine sagas,
             CallDispatcher dispatcher,
             Gateways gateways,
@@ -98,7 +94,7 @@ public final class Recovery implements Calls {
                 || (sagas instanceof Orchestrator shard
                         ? shard.restoration().count() > 0
                         : RecoveryStage.hasOutwaited(reactor.view().placement()));
-        return isNeeded ? new Recovery(reactor, leader, shardId, sagas, dispatcher, gateways, feed, history) : null;
+        return isNeeded ? new Recovery(reactor, leader, sagas, dispatcher, gateways, feed, history) : null;
     }
 
     /** @param askHome gives the home shard's answer, or null */
@@ -310,7 +306,7 @@ public final class Recovery implements Calls {
                         + held.examiningCount()
                         + lostTransfers.count(),
                 PayoutGate.isClosed(reactor.view().newest())
-                        && (lostFailures.isReading() || lostTransfers.isSearching()));
+                        && (OldOperations.areUnread(reactor.view().newest()) || lostTransfers.isSearching()));
     }
 
     /** Null while the leader is still reading its breaks. */
@@ -359,9 +355,6 @@ public final class Recovery implements Calls {
         searches.proceed();
         held.tick();
         lostTransfers.tick();
-        if (sincePromotion.isOutwaited()) {
-            lostFailures.tick();
-        }
         if (doubted != null) {
             doubted.tick();
         }

@@ -13,7 +13,7 @@ import pay.tessaly.money.saga.OperationRef;
  * @param unsent how many open refunds and payouts the gateway hasn't shown
  * @param listed a page of those, in the order of their keys
  * @param lookingUp how many payments wait for their record at the gateway to be read
- * @param isRereading whether payouts wait for {@link LostFailures} or {@link LostTransfers}
+ * @param isRereading whether payouts wait for {@link OldOperations} or {@link LostTransfers}
  */
 public record RecoveryStatus(long sincePromotionMs, int unsent, List<Unsent> listed, int lookingUp, boolean isRereading)
         implements Encodable {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param captureLagMs a read of an authorization lists no capture sooner than this
  * @param errorCompletesMs a call that made nothing and stored a 500 makes its operation after this long; null for never
  * @param voidSparesChallenge a shopper can still pass the challenge of an authorization that is voided
- * @param noFailureRows the feed has no row for a late failure, as with an adapter for release 0.3
  */
 public record Breaches(
         long searchLagMs,
@@ -24,9 +23,8 @@ public record Breaches(
         double wrongAnswer,
         long captureLagMs,
         @Nullable Long errorCompletesMs,
-        boolean voidSparesChallenge,
-        boolean noFailureRows) {
-    public static final Breaches NONE = new Breaches(0, null, null, 0, 0, 0, null, false, false);
+        boolean voidSparesChallenge) {
+    public static final Breaches NONE = new Breaches(0, null, null, 0, 0, 0, null, false);
 
     public Breaches {
         if (searchLagMs < 0 || (keyTtlMs != null && keyTtlMs < 0) || (lateX != null && lateX < 0)) {

@@ -31,7 +31,6 @@ final class Book {
     volatile String address = "http://gateway.invalid";
 
     volatile boolean voidSparesChallenge;
-    volatile boolean noFailureRows;
     volatile boolean declinesDisputedRefunds;
 
     private final Object[] familyLocks;

@@ -68,9 +68,7 @@ record LateFacts(Worker worker, Callbacks callbacks) {
                 throw Refusal.badRequest("an operation fails whole, so give no amount");
             }
             operation.failLate();
-            if (!book().noFailureRows) {
-                book().feed.addFailure(operation);
-            }
+            book().feed.addFailure(operation);
             if (operation.type() == OperationType.REFUND) {
                 book().log.get(operation.parent()).cover(-operation.amount());
             }

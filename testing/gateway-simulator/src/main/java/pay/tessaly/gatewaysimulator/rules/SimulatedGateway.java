@@ -103,7 +103,6 @@ public final class SimulatedGateway {
     public void breach(Breaches from) {
         breaches = from;
         book.voidSparesChallenge = from.voidSparesChallenge();
-        book.noFailureRows = from.noFailureRows();
     }
 
     /** Replaces what its profile says. */

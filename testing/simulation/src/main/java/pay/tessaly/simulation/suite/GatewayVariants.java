@@ -37,11 +37,6 @@ final class GatewayVariants {
                         variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
                         variants(
                                 plain,
-                                "failure-rows-",
-                                Map.of("reconcile", 3, "split-books", 1),
-                                GatewayVariants::promiseFailureRows),
-                        variants(
-                                plain,
                                 "found-closing-",
                                 Map.of("faults", 6, "upgrade", 2),
                                 world -> world.gateway().showClosing()),
@@ -54,10 +49,6 @@ final class GatewayVariants {
 
     private static void closeKeys(World world) {
         world.declare(new GatewayProfile(30_000, 2000, true, true, Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
-    }
-
-    private static void promiseFailureRows(World world) {
-        world.declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.FAILURE_ROWS)));
     }
 
     private static void lengthenIds(World world) {

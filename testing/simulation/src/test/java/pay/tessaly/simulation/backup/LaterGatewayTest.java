@@ -91,7 +91,6 @@ class LaterGatewayTest {
     @Test
     void aPayoutThatFailedAtOneWhichIsAddedAfterTheResumeComesBack() {
         CardGateway b = world.gateways().get(1);
-        b.control("PUT", "/sim/breaches", "{\"no_failure_rows\": true}");
         Backup older = backUp();
         addB();
         backUp();

@@ -6,9 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Reply;
@@ -28,18 +27,9 @@ class LostFailuresTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "OPEN_IN_THE_BACKUP, true",
-        "OPEN_IN_THE_BACKUP, false",
-        "SENT_AT_ONCE, true",
-        "SENT_AT_ONCE, false",
-        "SENT_ONCE_CAUGHT_UP, true",
-        "SENT_ONCE_CAUGHT_UP, false",
-        "SENT_AFTER_THE_RESUME, true",
-        "SENT_AFTER_THE_RESUME, false"
-    })
-    void aTransferReadsAsItDid(Known known, boolean hasFailureRows) {
-        loseFailedTransfers(hasFailureRows, known == Known.OPEN_IN_THE_BACKUP);
+    @EnumSource
+    void aTransferReadsAsItDid(Known known) {
+        loseFailedTransfers(known == Known.OPEN_IN_THE_BACKUP);
         if (known == Known.SENT_ONCE_CAUGHT_UP) {
             shop.steps.await("can_resume");
         } else if (known == Known.SENT_AFTER_THE_RESUME) {
@@ -52,10 +42,9 @@ class LostFailuresTest {
         assertNothingMoved();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void oneThatNobodySendsAgainCostsItsSellerNothing(boolean hasFailureRows) {
-        loseFailedTransfers(hasFailureRows, false);
+    @Test
+    void oneThatNobodySendsAgainCostsItsSellerNothing() {
+        loseFailedTransfers(false);
         shop.steps.await("can_resume");
         shop.steps.book();
         shop.steps.resume("{}");
@@ -64,10 +53,10 @@ class LostFailuresTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false", "false, false", "true, true"})
-    void aRefundComesBackBehindTheOneThatReplacedIt(boolean hasFailureRows, boolean isChargedBack) {
+    @ValueSource(booleans = {false, true})
+    void aRefundComesBackBehindTheOneThatReplacedIt(boolean isChargedBack) {
         String whole = "{\"seller\": \"a\", \"amount\": 1000}";
-        sell(hasFailureRows);
+        sell();
         shop.backUp();
         shop.call("PUT", REFUND + "?wait=5", whole);
         shop.failLate(OperationType.REFUND);
@@ -95,17 +84,18 @@ class LostFailuresTest {
 
     @Test
     void aCaptureInTheBackupIsUndoneByItsFailuresRow() {
-        assertThat(payableAfterLostCaptureFailure(true)).isZero();
-    }
+        sell();
+        shop.backUp();
+        shop.failLate(OperationType.CAPTURE);
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
 
-    @Test
-    void andWithoutOne() {
-        assertThat(payableAfterLostCaptureFailure(false)).isZero();
+        assertThat(Math.min(shop.payable("a"), shop.payable("b"))).isZero();
     }
 
     @Test
     void soAreARefundAndAPayoutInTheBackup() {
-        sell(false);
+        sell();
         shop.refund("c", "a", 100);
         shop.payOut("b", "p", 5);
         shop.backUp();
@@ -117,37 +107,12 @@ class LostFailuresTest {
         assertNothingMoved();
     }
 
-    @Test
-    void forThenOnlyThatOperationsOwnRecordShowsIt() {
-        sell(false);
-        String feed = shop.world.gateway().settlements();
-        List<OperationRecord> before = shop.world.gateway().operations();
-        String failed = shop.made(OperationType.CAPTURE).getFirst().id();
-        shop.failLate(OperationType.CAPTURE);
-
-        assertThat(shop.world.gateway().settlements()).isEqualTo(feed);
-        assertThat(shop.world.gateway().operations())
-                .filteredOn(each -> !before.contains(each))
-                .map(OperationRecord::id)
-                .containsExactly(failed);
-    }
-
-    private long payableAfterLostCaptureFailure(boolean hasFailureRows) {
-        sell(hasFailureRows);
-        shop.backUp();
-        shop.failLate(OperationType.CAPTURE);
-        shop.restoreAndPromote();
-        shop.steps.resume("{}");
-        return Math.min(shop.payable("a"), shop.payable("b"));
-    }
-
-    private void sell(boolean hasFailureRows) {
-        shop.world.gateway().control("PUT", "/sim/breaches", "{\"no_failure_rows\": " + !hasFailureRows + '}');
+    private void sell() {
         shop.sell("c", "a", "b");
     }
 
-    private void loseFailedTransfers(boolean hasFailureRows, boolean areOpenInBackup) {
-        sell(hasFailureRows);
+    private void loseFailedTransfers(boolean areOpenInBackup) {
+        sell();
         if (!areOpenInBackup) {
             shop.backUp();
         }

@@ -44,17 +44,9 @@ class RestoredEventsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "REFUND, true, true",
-        "REFUND, true, false",
-        "REFUND, false, true",
-        "REFUND, false, false",
-        "CAPTURE, false, true",
-        "CAPTURE, false, false"
-    })
-    void aFailureComesAfterWhatFailed(OperationType type, boolean isSaleInBackup, boolean hasFailureRows) {
+    @CsvSource({"REFUND, true", "REFUND, false", "CAPTURE, false"})
+    void aFailureComesAfterWhatFailed(OperationType type, boolean isSaleInBackup) {
         Shop shop = new Shop();
-        shop.world.gateway().control("PUT", "/sim/breaches", "{\"no_failure_rows\": " + !hasFailureRows + '}');
         List<String> story = lose(shop, type, isSaleInBackup);
         shop.world.time().passMs(20_000);
         shop.order("c", "", "a");

@@ -75,8 +75,7 @@ class TakeOverTest {
     }
 
     @Test
-    void aCaptureThatFailedWithoutARowStaysUndone() {
-        world.gateway().control("PUT", "/sim/breaches", "{\"no_failure_rows\": true}");
+    void aCaptureThatFailedStaysUndone() {
         shop.sell("c", "a", "b");
         shop.failLate(OperationType.CAPTURE);
         loseAllAndRestore();

@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import tools.jackson.databind.JsonNode;
 
@@ -34,7 +32,6 @@ class ForeignRowsTest extends DoubtWorld {
 
     @Test
     void aPayoutThatWasAnsweredAsDeclinedAndYetSettledIsABreak() {
-        declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.FAILURE_ROWS)));
         settleADeclinedPayout();
 
         assertThat(breaks()).containsExactly("declined_but_settled");
@@ -63,26 +60,6 @@ class ForeignRowsTest extends DoubtWorld {
 
         assertThat(breaks()).containsExactly("duplicate");
         assertBooks(1500 - 2 * Long.parseLong(row.split(",", -1)[6]), 1);
-    }
-
-    @Test
-    void aWrongDeclineIsABreakWithoutFailureRowsToo() {
-        settleADeclinedPayout();
-
-        assertThat(breaks()).containsExactly("declined_but_settled");
-        assertBooks(1400, 1);
-
-        String payout = world.gateway().operations().getLast().id();
-        world.gateway()
-                .rewriteAnswers((request, answer) -> request.target().endsWith(payout)
-                        ? json(200, answer.bodyText().replace("succeeded", "declined"))
-                        : answer);
-        time.passMs(59_000);
-        assertBooks(1500, 0);
-
-        String row = world.gateway().settlements().lines().toList().getLast();
-        addRow(row.substring(row.indexOf(',') + 1).replace(",payout,", ",payout_failure,"));
-        assertBooks(1500, 0);
     }
 
     @Test

@@ -5,13 +5,10 @@ import static pay.tessaly.gatewaysimulator.model.OperationType.AUTHORIZATION;
 import static pay.tessaly.gatewaysimulator.model.OperationType.CAPTURE;
 import static pay.tessaly.gatewaysimulator.model.OperationType.VOID;
 
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 
@@ -115,15 +112,11 @@ class SpareHoldsTest extends DoubtWorld {
         assertThat(made(VOID)).hasSize(1);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void closingItsKeysEndsAWatchAtOnce(boolean hasFailureRows) {
+    @Test
+    void closingItsKeysEndsAWatchAtOnce() {
         doubleHolds(1);
         breach("\"search_lag_ms\": 3600000");
-        declare(GatewayProfile.STANDARD.with(
-                hasFailureRows
-                        ? Set.of(GatewayProfile.Feature.CLOSES_KEYS, GatewayProfile.Feature.FAILURE_ROWS)
-                        : Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
+        declare(GatewayProfile.STANDARD.with(Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
         crashLeaders();
         time.passMs(40_000);
         assertThat(spareHolds()).isZero();
@@ -131,13 +124,6 @@ class SpareHoldsTest extends DoubtWorld {
 
         time.passMs(300_000);
 
-        List<String> readAgain = hasFailureRows
-                ? List.of()
-                : made(CAPTURE).stream()
-                        .map(each -> "/v1/operations/" + each.id())
-                        .toList();
-        assertThat(requests)
-                .allMatch(request ->
-                        request.target().startsWith("/v1/settlements") || readAgain.contains(request.target()));
+        assertThat(requests).allMatch(request -> request.target().startsWith("/v1/settlements"));
     }
 }

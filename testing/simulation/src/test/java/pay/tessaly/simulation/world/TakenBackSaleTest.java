@@ -77,13 +77,6 @@ class TakenBackSaleTest {
         assertThat(payableAfterUnheardFailure()).isZero();
     }
 
-    @Test
-    void andWithoutOne() {
-        world.gateway().control("PUT", "/sim/breaches", "{\"no_failure_rows\": true}");
-
-        assertThat(payableAfterUnheardFailure()).isZero();
-    }
-
     private long payableAfterUnheardFailure() {
         world.machines().forEach(Machine::kill);
         takeBack("failures");
