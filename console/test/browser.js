@@ -45,6 +45,10 @@ export async function api(method, path, body, headers) {
   for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(100)) {
     const answer = await fetch(base + path, request);
     const json = await answer.json();
+    const offered = answer.headers.get("tpay-settings-version");
+    if (offered) {
+      return api(method, path, body, { ...headers, "tpay-settings-version": offered });
+    }
     if (![429, 503].includes(answer.status) || Date.now() > deadline) {
       return json;
     }

@@ -173,9 +173,16 @@ export class Rig {
     const name = this.names()[randomInt(this.nodes.size)] ?? "";
     // Its shops ship one parcel of each leg, and give it no id, which release 0.4 would refuse.
     const parcel = path.includes("/legs/") && { "tpay-request-id": "parcel" };
-    const send = () =>
-      request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms, { "tpay-era": this.era, ...parcel });
-    const reply = await send();
+    const send = (dated = {}) =>
+      request(method, this.url(name) + path, this.env.TPAY_ADMIN_KEY, body, ms, {
+        "tpay-era": this.era,
+        ...parcel,
+        ...dated,
+      });
+    let reply = await send();
+    while ([412, 428].includes(reply.status)) {
+      reply = await send({ "tpay-settings-version": reply.answer.detail.split(" ").at(-1) });
+    }
     if (!this.wasRestored || reply.answer.code !== "old_era") return reply;
     this.era = reply.answer.detail.split(" ").at(-1);
     return send();

@@ -104,7 +104,7 @@ public final class Api {
         if (!exchange.isRead() && access == Route.Access.ADMIN) {
             // Some of these name their actor only once they have acted.
             var _ = Requesters.of(exchange);
-            SeenVersion.offer(exchange);
+            SeenVersion.require(exchange);
         }
         route.handler().accept(exchange);
     }

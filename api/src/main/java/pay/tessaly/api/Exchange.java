@@ -159,10 +159,6 @@ public final class Exchange {
         return ByteBuffer.wrap(Sha256.newDigest().digest(all.toBytes())).getLong();
     }
 
-    public boolean hasRequestId() {
-        return request.headers().get(REQUEST_ID) != null;
-    }
-
     public boolean isRead() {
         return request.method().equals("GET") || request.method().equals("HEAD");
     }

@@ -57,11 +57,19 @@ public final class Problem extends RuntimeException {
     }
 
     static Problem oldSettings(long version) {
+        return offering(version, 412, "old_settings", "this may be older than another change");
+    }
+
+    static Problem versionRequired(long version) {
+        return offering(
+                version, 428, "version_required", "without a version, a late copy of this could undo a later change");
+    }
+
+    private static Problem offering(long version, int status, String code, String why) {
         Problem problem = new Problem(
-                412,
-                "old_settings",
-                "this may be older than another change; if it is still wanted, send it with the header Tpay-Settings-Version: "
-                        + version);
+                status,
+                code,
+                why + "; if it is still wanted, send it with the header Tpay-Settings-Version: " + version);
         problem.headers = Headers.of("content-type", TYPE, SeenVersion.HEADER, Long.toString(version));
         return problem;
     }

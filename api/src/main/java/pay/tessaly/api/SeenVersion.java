@@ -25,15 +25,16 @@ public final class SeenVersion {
         return OptionalLong.of(Long.parseLong(given));
     }
 
-    /** Whether the caller will send its request again if it is given a version. */
-    public static boolean isAskedFor(Exchange exchange) {
-        return of(exchange).equals(OptionalLong.of(NONE_YET));
+    public static boolean isMissing(Exchange exchange) {
+        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)
+                && of(exchange).orElse(NONE_YET) == NONE_YET;
     }
 
-    /** Gives a version to a caller that has none, before any work is done for it. */
-    public static void offer(Exchange exchange) {
-        if (isAskedFor(exchange)) {
-            throw Problem.oldSettings(exchange.placement().version());
+    /** Gives a version to a caller that has none, before any work is done for it. Without one, a late copy looks just like a new call. */
+    public static void require(Exchange exchange) {
+        if (isMissing(exchange)) {
+            long version = exchange.placement().version();
+            throw of(exchange).isPresent() ? Problem.oldSettings(version) : Problem.versionRequired(version);
         }
     }
 }

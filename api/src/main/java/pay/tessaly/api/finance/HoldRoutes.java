@@ -11,7 +11,6 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.SeenVersion;
 import pay.tessaly.api.backup.RestoreHolds;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -56,25 +55,21 @@ public record HoldRoutes(boolean forAll) {
 
     private void release(Exchange exchange) {
         FinanceQuery find = Subject.HOLD.of(seller(exchange), id(exchange));
-        if (SeenVersion.isAskedFor(exchange)) {
+        if (SeenVersion.isMissing(exchange)) {
             // An id is never used again, so a release that is sent once its hold exists can meet no later one.
-            Ledgers.ask(exchange, shard(exchange), find, _ -> SeenVersion.offer(exchange));
+            Ledgers.ask(exchange, shard(exchange), find, _ -> SeenVersion.require(exchange));
             return;
         }
         Origin origin = Origin.by(Requesters.of(exchange))
                 .readableAt(exchange.placement().featureLevel());
         var release = new FinanceCommand.ReleaseHold(seller(exchange), id(exchange), origin);
-        FinanceCommand command =
-                exchange.hasRequestId() && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)
-                        ? new FinanceCommand.ReleaseHoldOnce(release, exchange.identity("release") >>> 1)
-                        : release;
         Ledgers.screenNames(
                 exchange,
                 shard(exchange),
                 find,
                 List.of(release.seller(), release.id()),
                 () -> RestoreHolds.requireBooked(
-                        exchange, release.seller(), release.id(), () -> write(exchange, command)));
+                        exchange, release.seller(), release.id(), () -> write(exchange, release)));
     }
 
     private void write(Exchange exchange, FinanceCommand command) {

@@ -14,9 +14,9 @@ info:
     Any node answers any request. The caller chooses each id, and the id is the idempotency key, for ever: the same
     request again returns the resource as it is now, and another request under that id gets 409. A write's 200 or 202
     means that it is on disk on a majority. Amounts are whole minor units. Answers may gain fields, and their lists of values may grow.
-    Give all attempts of a change to keys, webhooks, pauses or nodes, or of a payout hold's release, the same random `Tpay-Request-Id` header, so that a
-    late copy is dropped. With `Tpay-Settings-Version: 0`, such a change gets 412 `old_settings` and a version in that header. Sent
-    again with that, it can undo no later change even if it is given up, and gets another 412 if there has been one. Any write may have a `Tpay-Actor` header of up to 255 characters, which names whom the key's holder acts for.
+    An administrative write, or a payout hold's release, gets 428 `version_required` without the header `Tpay-Settings-Version`, and 412 `old_settings`
+    if that is 0 or too old. Send it again with the version in the answer's header of that name.
+    Any write may have a `Tpay-Actor` header of up to 255 characters, which names whom the key's holder acts for.
     It may be percent-encoded after `UTF-8''`, as in RFC 8187.
     It is saved beside the key's name, and isn't checked.
     After a restore that lost history, a new checkout, refund or payout gets 409 `old_era` unless its `Tpay-Era` header is that of `GET /v1/era`.

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import pay.tessaly.client.CallMarks;
 import pay.tessaly.client.NodeUrls;
 import pay.tessaly.client.Reply;
 import pay.tessaly.http.Trust;
@@ -87,7 +88,16 @@ public final class AdminClient {
     }
 
     public Answer send(String method, String path, String json) throws InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder()
+        CallMarks marks = new CallMarks();
+        Answer answer;
+        do {
+            answer = attempt(marks, method, path, json);
+        } while (marks.follow(new Reply(answer.status(), answer.text(), answer.headers())));
+        return answer;
+    }
+
+    private Answer attempt(CallMarks marks, String method, String path, String json) throws InterruptedException {
+        HttpRequest.Builder request = marks.addTo(HttpRequest.newBuilder())
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + key)
                 .header("Content-Type", "application/json")

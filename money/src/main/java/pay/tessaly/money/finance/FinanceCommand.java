@@ -66,7 +66,7 @@ public sealed interface FinanceCommand extends Encodable {
         }
     }
 
-    /** A release with a number that all copies of its request share. If one copy finds no hold, none does. */
+    /** A release with a number that all copies of its request share. If one copy finds no hold, none does. Only 0.6 sends it. */
     record ReleaseHoldOnce(ReleaseHold asked, long request) implements FinanceCommand {
         @Override
         public FeatureLevel since() {

@@ -1,8 +1,12 @@
 package pay.tessaly.load.traffic;
 
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.http.Headers;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -12,6 +16,7 @@ final class Connections {
     /** After this much silence a request has no definite answer. */
     static final long SILENCE_MS = 5000;
 
+    private static final String VERSION_HEADER = "tpay-settings-version";
     private static final byte[] NO_BODY = {};
 
     private final EventLoop loop;
@@ -44,6 +49,24 @@ final class Connections {
 
     void write(int node, String method, String target, byte[] body, Consumer<Response> then) {
         send(node, new Request(method, target, nodes.headers(target), body), SILENCE_MS, then);
+    }
+
+    /** An administrative change, which is sent again with the version that the node offers. */
+    void administer(int node, String method, String target, byte[] body, String version, Consumer<Response> then) {
+        List<String> fields = new ArrayList<>(List.of(VERSION_HEADER, version));
+        nodes.headers(target).forEach((name, value) -> Collections.addAll(fields, name, value));
+        send(
+                node,
+                new Request(method, target, Headers.of(fields.toArray(String[]::new)), body),
+                SILENCE_MS,
+                response -> {
+                    String offered = response.headers().get(VERSION_HEADER);
+                    if (offered == null) {
+                        then.accept(response);
+                    } else {
+                        administer(node, method, target, body, offered, then);
+                    }
+                });
     }
 
     private void send(int node, Request request, long timeoutMs, Consumer<Response> then) {

@@ -111,7 +111,7 @@ public final class RemoteLedger implements Ledger {
         byte[] body = ("{\"scope\":\"checkout\",\"name\":\"" + name + "\"}").getBytes(StandardCharsets.UTF_8);
         String key = await(
                 "/v1/keys",
-                askOnce(0, then -> line.connections().write(0, "POST", "/v1/keys", body, then)),
+                askOnce(0, then -> line.connections().administer(0, "POST", "/v1/keys", body, "0", then)),
                 made -> Json.MAPPER.readTree(made).required("key").stringValue());
         Connections shop = new Connections(
                 line.loop(),

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -19,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Client {
     static final String ADMIN_KEY = "admin-key";
 
+    private static final String VERSION_HEADER = "tpay-settings-version";
     private static final JsonMapper JSON = new JsonMapper();
 
     /** Room for {@code ?wait=} of a few seconds. */
@@ -67,13 +69,28 @@ public final class Client {
 
     public void callWithKey(
             String key, Machine machine, String method, String target, String json, Consumer<Reply> then) {
+        long version = world.placement().map(Placement::version).orElse(0L);
+        send(key, Long.toString(version), machine, method, target, json, then);
+    }
+
+    /** @param version of the settings. It is read from the world, which saves the round trip that asks for it */
+    private void send(
+            String key,
+            String version,
+            Machine machine,
+            String method,
+            String target,
+            String json,
+            Consumer<Reply> then) {
         Headers headers = Headers.of(
                 "authorization",
                 "Bearer " + key,
                 "content-type",
                 "application/json",
                 "tpay-era",
-                eraOf(method, target));
+                eraOf(method, target),
+                VERSION_HEADER,
+                version);
         Request request = new Request(method, target, headers, json.getBytes(UTF_8));
         long sentUs = time.nowUs();
         time.trace(() -> "a client calls " + machine + ": " + describe(request));
@@ -90,7 +107,12 @@ public final class Client {
                                     && response.headers().get("retry-after") != null),
                     "a refusal doesn't say that it is retriable: %s",
                     reply);
-            then.accept(reply);
+            String offered = response.headers().get(VERSION_HEADER);
+            if (offered == null) {
+                then.accept(reply);
+            } else {
+                send(key, offered, machine, method, target, json, then);
+            }
         });
     }
 

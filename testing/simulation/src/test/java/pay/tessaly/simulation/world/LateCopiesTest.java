@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -45,20 +44,16 @@ class LateCopiesTest {
         world.found();
     }
 
-    @Test
-    void aCopyOfAReleaseThatFoundNoHoldReleasesNoLaterOne() {
-        String hold = "/v1/sellers/s/payout-holds/h";
-        answer(send("n0", "DELETE " + hold, "one"));
-        answer(send("n0", "PUT " + hold + " {'reason':'papers'}", "two"));
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/sellers/s/payout-holds/h", "/v1/payout-holds/h"})
+    void aCopyOfAReleaseThatFoundNoHoldReleasesNoLaterOne(String hold) {
+        assertThat(answer(sendPlain("n0", "DELETE " + hold)).status()).isEqualTo(404);
+        json(answer(send("n0", "PUT " + hold + " {'reason':'papers'}", "two")));
         var placed = world.client().get(hold);
 
-        assertThat(answer(send("n1", "DELETE " + hold, "one")).status()).isEqualTo(404);
+        assertThat(answer(sendPlain("n1", "DELETE " + hold)).status()).isEqualTo(428);
 
         assertThat(world.client().get(hold)).isEqualTo(placed);
-        assertThat(json(answer(send("n1", "DELETE " + hold, "three")))
-                        .path("status")
-                        .asString())
-                .isEqualTo("released");
     }
 
     @ParameterizedTest
@@ -155,16 +150,27 @@ class LateCopiesTest {
         return requireNonNull(refusal.headers().get("tpay-settings-version"));
     }
 
-    @Test
-    @ExpectedToFail(value = "late-copy-undoes-later-command", withExceptions = AssertionError.class)
-    void aLateCopyWithoutARequestIdUndoesNothing() {
-        answer(send("n0", "POST /v1/intake/payouts/resume", ""));
-        answer(send("n0", "POST /v1/intake/payouts/pause", ""));
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = OPPOSITES)
+    void aLateCopyWithoutARequestIdUndoesNothing(String first, String later) {
+        Response refusal = answer(sendPlain("n0", first));
+        assertThat(refusal.status()).isEqualTo(428);
+        Headers dated = Headers.of(
+                "authorization",
+                KEY,
+                "tpay-settings-version",
+                requireNonNull(refusal.headers().get("tpay-settings-version")));
+        json(answer(send("n0", first, dated)));
+        json(answer(send("n0", later, "")));
+        time.passMs(20_000);
+        Placement before = placement();
 
-        assertThat(json(answer(send("n1", "POST /v1/intake/payouts/resume", "")))
-                        .path("payouts")
-                        .asString())
-                .isEqualTo("paused");
+        assertThat(answer(sendPlain("n1", first)).status()).isEqualTo(428);
+        assertThat(answer(send("n1", first, dated)).status()).isEqualTo(412);
+        time.passMs(2000);
+
+        assertThat(placement().settings()).isEqualTo(before.settings());
+        assertThat(placement().member("n3")).isEqualTo(before.member("n3"));
     }
 
     @ParameterizedTest
@@ -243,14 +249,20 @@ class LateCopiesTest {
         return world.placement().orElseThrow();
     }
 
-    /** @param call a method, a target and perhaps a body */
+    private List<Response> sendPlain(String node, String call) {
+        return send(node, call, Headers.of("authorization", KEY));
+    }
+
+    /**
+     * It names the newest version, so only its request id can show that it is a copy.
+     *
+     * @param call a method, a target and perhaps a body
+     */
     private List<Response> send(String node, String call, String id) {
-        return send(
-                node,
-                call,
-                id.isEmpty()
-                        ? Headers.of("authorization", KEY)
-                        : Headers.of("authorization", KEY, "tpay-request-id", id));
+        String newest = Long.toString(Integer.MAX_VALUE);
+        return id.isEmpty()
+                ? send(node, call, Headers.of("authorization", KEY, "tpay-settings-version", newest))
+                : send(node, call, id, newest);
     }
 
     private List<Response> send(String node, String call, String id, String seenVersion) {

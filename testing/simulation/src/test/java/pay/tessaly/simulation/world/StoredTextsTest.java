@@ -239,7 +239,9 @@ class StoredTextsTest {
         String target = PLACEHOLDER
                 .matcher(words[1].replace("breaks/{id}", "breaks/b1-1"))
                 .replaceAll("c");
-        Headers headers = Headers.of("authorization", "Bearer " + Client.ADMIN_KEY, header, value);
+        String version = Long.toString(api.world.placement().orElseThrow().version());
+        Headers headers = Headers.of(
+                "authorization", "Bearer " + Client.ADMIN_KEY, "tpay-settings-version", version, header, value);
         byte[] body = (words.length > 2 ? words[2] : "").getBytes(UTF_8);
         List<Response> answers = new ArrayList<>();
         replicated.setLength(0);
