@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.cli.remote.Output;
+import pay.tessaly.http.Hosts;
 import pay.tessaly.http.Trust;
 import pay.tessaly.load.LoadFailure;
 import pay.tessaly.load.workload.InvalidWorkloadException;
@@ -32,6 +33,7 @@ public final class Main {
     public static void main(String[] given) {
         String[] arguments = withHelpAsFlag(given);
         requireReadable(arguments);
+        Hosts.followDnsChanges();
         trustAuthority();
         CommandLine tpay = new CommandLine(new Main());
         Commands.addTo(tpay, arguments.length == 0 ? "" : arguments[0]);

@@ -167,6 +167,7 @@ public final class Node {
         first.execute(lineage::start);
         first.execute(membership::start);
         network.onClosed(this::onConnectionClosed);
+        network.onIntroduced(address -> first.execute(() -> membership.ping(address)));
         slowness.start();
         first.execute(() -> first.every(UPKEEP_MS, () -> {
             checkDisk();

@@ -2,6 +2,7 @@ package pay.tessaly.http;
 
 import io.netty.util.NetUtil;
 import java.net.IDN;
+import java.security.Security;
 import java.util.regex.Pattern;
 
 /**
@@ -17,6 +18,16 @@ public final class Hosts {
     private static final Pattern CHANGED_IN_2008 = Pattern.compile("[\u00df\u1e9e\u03c2\u200c\u200d]");
 
     private Hosts() {}
+
+    /**
+     * By default the JVM keeps an address for 30 s and a failure for 10, whatever the record says, and a moved node or gateway is
+     * unreachable for that long. While look-ups fail, the last answer serves for an hour. Call it before the first look-up.
+     */
+    public static void followDnsChanges() {
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
+        Security.setProperty("networkaddress.cache.stale.ttl", "3600");
+    }
 
     /** A name, an IPv4 address, or an IPv6 address in brackets. It comes back as it was, unless it needs Punycode. */
     public static String toAscii(String host) {

@@ -29,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +39,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Network;
 
@@ -49,6 +52,7 @@ public final class PeerNetwork implements Network {
     /** Above what any node makes now. A log of 0.4.0 can hold a larger entry, and its shard stands until that is replicated. */
     static final int MAX_TAKEN_BYTES = 8 * MAX_PACKET_BYTES;
 
+    private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
     private static final String FRAMES = "frames";
     private static final int LENGTH_BYTES = 4;
     private static final long REDIAL_MS = 100;
@@ -99,6 +103,10 @@ public final class PeerNetwork implements Network {
     private final SharedAddresses sharing = new SharedAddresses();
     private volatile BiConsumer<String, byte[]> receiver = (_, _) -> {};
     private volatile Consumer<String> onClosed = _ -> {};
+    private volatile Consumer<String> onIntroduced = _ -> {};
+
+    /** For each address that leads to a node of another, the one that the log last named. */
+    private final Map<String, String> loggedHolders = new ConcurrentHashMap<>();
 
     public PeerNetwork(List<EventLoop> loops, String ownAddress, String secret, @Nullable Tls tls) {
         this.tls = tls;
@@ -131,6 +139,11 @@ public final class PeerNetwork implements Network {
     @Override
     public void onClosed(Consumer<String> listener) {
         onClosed = listener;
+    }
+
+    @Override
+    public void onIntroduced(Consumer<String> listener) {
+        onIntroduced = listener;
     }
 
     @Override
@@ -300,6 +313,11 @@ public final class PeerNetwork implements Network {
                 loop,
                 address,
                 (channel, peer) -> {
+                    if (!peer.address().equals(address)) {
+                        turnDown(channel, address, peer.address());
+                        return;
+                    }
+                    loggedHolders.remove(address);
                     receive(channel, packet -> deliver(peer, packet));
                     link.peer = peer;
                     use(channel, loop, address, link);
@@ -314,6 +332,15 @@ public final class PeerNetwork implements Network {
                     }
                 });
         return link;
+    }
+
+    /** A stale DNS record can lead to a node that has inherited the IP address. A kept link would send it another's packets for ever. */
+    private void turnDown(Channel channel, String address, String holder) {
+        channel.close();
+        if (!holder.equals(loggedHolders.put(address, holder))) {
+            LOG.info("the address {} leads to the node whose own address is {}", address, holder);
+        }
+        onIntroduced.accept(holder);
     }
 
     /** @param onEnd runs when the connection has closed, or couldn't be made */

@@ -39,7 +39,7 @@ class PeerNetworkTest {
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
     private final BlockingQueue<Integer> receivedSizes = new LinkedBlockingQueue<>();
     private final int port = freePort();
-    private final PeerNetwork listener = network("secret");
+    private final PeerNetwork listener = new PeerNetwork(List.of(group.next()), "127.0.0.1:" + port, "secret", null);
 
     PeerNetworkTest() throws IOException {
         listener.listen(
@@ -101,9 +101,33 @@ class PeerNetworkTest {
 
     @Test
     void aPeerIsReachedByName() throws Exception {
-        PeerNetwork peer = network("secret");
-        group.execute(() -> peer.send(0, "localhost:" + port, new byte[7]));
+        InetSocketAddress at = new InetSocketAddress(InetAddress.getLoopbackAddress(), freePort());
+        String name = "localhost:" + at.getPort();
+        new PeerNetwork(List.of(group.next()), name, "secret", null)
+                .listen(group, at, (_, packet) -> receivedSizes.add(packet.length));
+        keepSending(network("secret"), name);
         assertThat(receivedSizes.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo(7);
+    }
+
+    /** The first node stays alive and keeps its connections, but the address comes to lead to its rightful holder. */
+    @Test
+    void aNodeOfAnotherAddressIsOnlyIntroduced() throws Exception {
+        InetSocketAddress at = new InetSocketAddress(InetAddress.getLoopbackAddress(), freePort());
+        String address = "127.0.0.1:" + at.getPort();
+        Channel wrongPort = new PeerNetwork(List.of(group.next()), "other:1", "secret", null)
+                .listen(group, at, (_, packet) -> receivedSizes.add(packet.length));
+        BlockingQueue<String> introduced = new LinkedBlockingQueue<>();
+        listener.onIntroduced(introduced::add);
+        keepSending(listener, address);
+        assertThat(introduced.poll(PATIENCE_MS, TimeUnit.MILLISECONDS)).isEqualTo("other:1");
+
+        wrongPort.close().sync();
+        AtomicBoolean holderHeard = new AtomicBoolean();
+        new PeerNetwork(List.of(group.next()), address, "secret", null)
+                .listen(group, at, (_, _) -> holderHeard.set(true));
+
+        waitUntil(holderHeard::get);
+        assertThat(receivedSizes).isEmpty();
     }
 
     /** The old process stops listening, which is how its address comes to lead elsewhere. */
