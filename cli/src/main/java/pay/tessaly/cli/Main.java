@@ -8,6 +8,7 @@ import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.cli.remote.Output;
 import pay.tessaly.http.Hosts;
+import pay.tessaly.http.Proxies;
 import pay.tessaly.http.Trust;
 import pay.tessaly.load.LoadFailure;
 import pay.tessaly.load.workload.InvalidWorkloadException;
@@ -34,6 +35,7 @@ public final class Main {
         String[] arguments = withHelpAsFlag(given);
         requireReadable(arguments);
         Hosts.followDnsChanges();
+        useProxies();
         trustAuthority();
         CommandLine tpay = new CommandLine(new Main());
         Commands.addTo(tpay, arguments.length == 0 ? "" : arguments[0]);
@@ -67,6 +69,15 @@ public final class Main {
             System.err.println("tpay: an argument isn't text in this locale's encoding, "
                     + System.getProperty("native.encoding") + "; set LC_ALL, as to C.UTF-8");
             System.exit(CommandLine.ExitCode.USAGE);
+        }
+    }
+
+    private static void useProxies() {
+        try {
+            Proxies.install(System.getenv());
+        } catch (IllegalArgumentException wrong) {
+            System.err.println("tpay: " + wrong.getMessage());
+            System.exit(1);
         }
     }
 

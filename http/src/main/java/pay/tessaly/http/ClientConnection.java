@@ -6,6 +6,17 @@ interface ClientConnection {
     /** Shorter than servers' usual limits, so that no request meets a connection that the server is just closing. */
     long IDLE_NS = 30_000_000_000L;
 
+    /** Its client, which is never called inside {@link #begin}. */
+    interface Owner {
+        void onRoom();
+
+        /** A call has ended with this status, or with 0 if it got no answer. */
+        void onStatus(int status);
+
+        /** A call that was written then got no answer, and its connection has closed. */
+        void onLost(long writtenNs);
+    }
+
     /** Takes over the channel, which has just connected. */
     void start();
 
@@ -27,6 +38,14 @@ interface ClientConnection {
 
     /** Fails overdue calls, and closes the connection if it is dead or unused. */
     void sweep(long nowNs);
+
+    /** Takes no more calls, and closes once the open ones have ended. */
+    void retire();
+
+    /** Whether it has no call, has heard nothing since then, and has no ping that would show it to be dead. */
+    default boolean isUnprovenSince(long sinceNs) {
+        return false;
+    }
 
     /** Closes the channel, whatever is under way. */
     void abort();

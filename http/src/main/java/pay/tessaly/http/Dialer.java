@@ -7,26 +7,38 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.Promise;
+import java.net.Authenticator;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.PasswordAuthentication;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.URI;
 import java.net.UnknownHostException;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections to one server: name look-up, TCP, then TLS. */
+/** Opens connections to one server: name look-up, TCP, a tunnel if the JVM names a proxy, then TLS. */
 final class Dialer {
     private static final long SLOW_HANDSHAKE_MS_MAX = 12_000;
+
+    /** A NAT that has forgotten a connection drops its packets in silence. HTTP/1.1 has no ping, so TCP's own probes find that. */
+    private static final int PROBE_AFTER_S = 2;
+
+    private static final int UNACKNOWLEDGED_MS = 5000;
 
     /** A dial's failure that says nothing of the server. */
     static final class NoFileLeft extends Exception {
@@ -41,15 +53,28 @@ final class Dialer {
     private final @Nullable SslContext tls;
     private final int timeoutMs;
 
-    /** Those of the name's addresses that have failed, latest last. They are tried after the others, in this order. */
-    private final List<InetAddress> failed = new ArrayList<>();
+    private final Addresses addresses;
+
+    /** Null if the server is dialled directly. */
+    private @Nullable InetSocketAddress proxy;
 
     /** It follows the last handshake, or a server that is always slower would never be reached. */
     private long handshakeMs;
 
     private @Nullable DomainSocketAddress domainSocket;
 
-    Dialer(EventLoop loop, Origin origin, @Nullable SslContext tls, int timeoutMs, OpenFiles budget) {
+    Dialer(
+            EventLoop loop,
+            Origin origin,
+            @Nullable SslContext tls,
+            int timeoutMs,
+            OpenFiles budget,
+            Addresses addresses) {
+        this.addresses = addresses;
+        Proxy chosen = ProxySelector.getDefault()
+                .select(URI.create(origin.scheme() + "://" + origin.authority()))
+                .getFirst();
+        proxy = chosen.type() == Proxy.Type.HTTP ? (InetSocketAddress) chosen.address() : null;
         files = budget.holderFor(origin.authority() + origin.pathPrefix());
         this.timeoutMs = timeoutMs;
         handshakeMs = timeoutMs;
@@ -67,15 +92,10 @@ final class Dialer {
         return files.room();
     }
 
-    /** Whether an address that takes connections also serves them, only their user can tell. */
-    void passOver(InetAddress address) {
-        failed.remove(address);
-        failed.add(address);
-    }
-
     /** From now on it dials this, in plain text, whatever the origin is. */
     void divertTo(DomainSocketAddress socket) {
         domainSocket = socket;
+        proxy = null;
     }
 
     /** Calls one of the two back later, on the loop. */
@@ -84,75 +104,110 @@ final class Dialer {
             connect(List.of(InetAddress.getLoopbackAddress()), onOpen, onFailure);
             return;
         }
-        Promise<InetAddress[]> address = loop.newPromise();
-        address.addListener(_ -> {
-            if (address.isSuccess()) {
-                List<InetAddress> all = List.of(address.getNow());
-                failed.retainAll(all);
-                connect(
-                        all.stream()
-                                .sorted(Comparator.comparingInt(failed::indexOf))
-                                .toList(),
-                        onOpen,
-                        onFailure);
+        lookUp(found -> connect(found, onOpen, onFailure), onFailure);
+    }
+
+    /** Gives the addresses that a new connection would try, in that order. Behind a proxy they are the proxy's, which looks the server up itself. */
+    void lookUp(Consumer<List<InetAddress>> onFound, Consumer<Throwable> onFailure) {
+        String host = proxy == null ? origin.host() : proxy.getHostString();
+        Promise<InetAddress[]> found = loop.newPromise();
+        found.addListener(_ -> {
+            if (found.isSuccess()) {
+                onFound.accept(addresses.inOrder(List.of(found.getNow())));
             } else {
-                onFailure.accept(address.cause());
+                onFailure.accept(found.cause());
             }
         });
         // The JDK's look-up blocks, so it stays off the loop.
         Thread.startVirtualThread(() -> {
             try {
-                address.setSuccess(InetAddress.getAllByName(origin.host()));
+                found.setSuccess(InetAddress.getAllByName(host));
             } catch (UnknownHostException e) {
-                address.setFailure(e);
+                found.setFailure(e);
             }
         });
     }
 
     private void connect(
-            List<InetAddress> addresses, BiConsumer<Channel, InetAddress> onOpen, Consumer<Throwable> onFailure) {
+            List<InetAddress> untried, BiConsumer<Channel, InetAddress> onOpen, Consumer<Throwable> onFailure) {
         if (room() <= 0) {
             loop.execute(() -> onFailure.accept(new NoFileLeft()));
             return;
         }
-        InetAddress address = addresses.getFirst();
-        ChannelFuture connecting = open(address);
+        InetAddress address = untried.getFirst();
+        HttpProxyHandler tunnel = proxy == null ? null : tunnel(proxy, address);
+        ChannelFuture connecting = open(address, tunnel);
         Channel channel = connecting.channel();
         files.hold(channel);
         Consumer<Throwable> tryNext = cause -> {
-            passOver(address);
-            if (addresses.size() > 1) {
-                connect(addresses.subList(1, addresses.size()), onOpen, onFailure);
+            addresses.passOver(address);
+            if (untried.size() > 1) {
+                connect(untried.subList(1, untried.size()), onOpen, onFailure);
             } else {
                 onFailure.accept(cause);
             }
         };
+        Runnable opened = () -> onOpen.accept(channel, address);
+        Runnable connected = tls == null ? opened : () -> shakeHands(channel, tls, opened, tryNext);
         connecting.addListener(_ -> {
             if (!connecting.isSuccess()) {
                 // If no socket could be made, Netty says so on a thread of its own.
                 loop.execute(() -> tryNext.accept(connecting.cause()));
-            } else if (tls == null) {
-                onOpen.accept(channel, address);
+            } else if (tunnel == null) {
+                connected.run();
             } else {
-                shakeHands(channel, tls, () -> onOpen.accept(channel, address), tryNext);
+                awaitTunnel(channel, tunnel, connected, tryNext);
             }
         });
     }
 
-    private ChannelFuture open(InetAddress address) {
+    private HttpProxyHandler tunnel(InetSocketAddress named, InetAddress address) {
+        var at = new InetSocketAddress(address, named.getPort());
+        PasswordAuthentication login = Authenticator.requestPasswordAuthentication(
+                named.getHostString(), null, named.getPort(), "http", null, "basic");
+        HttpProxyHandler tunnel = login == null
+                ? new HttpProxyHandler(at)
+                : new HttpProxyHandler(at, login.getUserName(), new String(login.getPassword()));
+        tunnel.setConnectTimeoutMillis(timeoutMs);
+        return tunnel;
+    }
+
+    /** No request is written before the proxy has agreed, so its refusal leaves every call provably unsent. */
+    private void awaitTunnel(Channel channel, HttpProxyHandler tunnel, Runnable onOpen, Consumer<Throwable> onFailure) {
+        var quiet = new ReportedAlready();
+        channel.pipeline().addLast(quiet);
+        // The tunnel reports its success while it still reads the proxy's answer, and would swallow a close until then.
+        tunnel.connectFuture()
+                .addListener(made -> loop.execute(() -> {
+                    if (made.isSuccess() && channel.isActive()) {
+                        channel.pipeline().remove(quiet);
+                        onOpen.run();
+                    } else {
+                        onFailure.accept(made.isSuccess() ? new ClosedChannelException() : made.cause());
+                    }
+                }));
+    }
+
+    private ChannelFuture open(InetAddress address, @Nullable HttpProxyHandler tunnel) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(loop)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, FrameWriter.WATER_MARK)
-                .handler(new ChannelInboundHandlerAdapter());
+                .handler(tunnel == null ? new ChannelInboundHandlerAdapter() : tunnel);
         if (domainSocket != null) {
             return bootstrap.channel(EpollDomainSocketChannel.class).connect(domainSocket);
         }
-        return bootstrap
+        bootstrap
                 .channel(EpollSocketChannel.class)
                 // Closing discards unsent bytes. Otherwise the kernel could deliver a failed call minutes later.
                 .option(ChannelOption.SO_LINGER, 0)
-                .connect(address, origin.port());
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(EpollChannelOption.TCP_KEEPIDLE, PROBE_AFTER_S)
+                .option(EpollChannelOption.TCP_KEEPINTVL, 1)
+                .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS);
+        return tunnel == null
+                ? bootstrap.connect(address, origin.port())
+                : bootstrap.disableResolver().connect(origin.host(), origin.port());
     }
 
     private void shakeHands(Channel channel, SslContext context, Runnable onOpen, Consumer<Throwable> onFailure) {
@@ -179,7 +234,7 @@ final class Dialer {
         handshakeMs = Math.max(timeoutMs, Math.min(2 * tookMs, SLOW_HANDSHAKE_MS_MAX));
     }
 
-    /** Keeps Netty from logging a failed handshake again, with a stack trace, at every attempt. */
+    /** Keeps Netty from logging a failed tunnel or handshake again, with a stack trace, at every attempt. */
     private static final class ReportedAlready extends ChannelInboundHandlerAdapter {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {

@@ -31,7 +31,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
 
     private final Channel channel;
     private final Origin origin;
-    private final Runnable onRoom;
+    private final Owner owner;
     private final Purpose purpose;
     private @Nullable Call current;
     private long deadlineNs;
@@ -41,13 +41,15 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     private boolean broken;
 
     private boolean heard;
+    private boolean retired;
+    private long writtenNs;
     private long usedAtNs = System.nanoTime();
 
-    Http1ClientConnection(Channel channel, Origin origin, Purpose purpose, Runnable onRoom) {
+    Http1ClientConnection(Channel channel, Origin origin, Purpose purpose, Owner owner) {
         this.purpose = purpose;
         this.channel = channel;
         this.origin = origin;
-        this.onRoom = onRoom;
+        this.owner = owner;
     }
 
     @Override
@@ -58,7 +60,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
                 .setAllowDuplicateContentLengths(true)
                 .setStrictLineParsing(false);
         channel.pipeline().addLast(new HttpClientCodec(lenient, false, false), this);
-        onRoom.run();
+        owner.onRoom();
     }
 
     @Override
@@ -84,6 +86,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void begin(Request request, Call call) {
         current = call;
+        writtenNs = System.nanoTime();
         deadlineNs = call.deadlineNs;
         try {
             channel.writeAndFlush(encode(request), channel.voidPromise());
@@ -150,12 +153,26 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
         if (piece instanceof LastHttpContent) {
             current = null;
             usedAtNs = System.nanoTime();
-            if (!keepAlive) {
+            if (!keepAlive || retired) {
                 channel.close();
             }
+            owner.onStatus(call.status);
             call.finish(new Response(call.status, call.headers, call.takeIncoming()));
-            onRoom.run();
+            owner.onRoom();
         }
+    }
+
+    @Override
+    public void retire() {
+        retired = true;
+        if (current == null) {
+            abort();
+        }
+    }
+
+    @Override
+    public boolean isUnprovenSince(long sinceNs) {
+        return current == null && usedAtNs - sinceNs <= 0;
     }
 
     @Override
@@ -174,6 +191,10 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void failAll() {
         if (current != null) {
+            owner.onStatus(current.status);
+            if (current.status == 0) {
+                owner.onLost(writtenNs);
+            }
             current.finish(
                     purpose == Purpose.NOTICES && current.status != 0
                             ? new Response(current.status, current.headers, BodyBuffer.EMPTY)

@@ -15,7 +15,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     private static final int LAST_STREAM_ID = Integer.MAX_VALUE - 2;
 
     private final Origin origin;
-    private final Runnable onRoom;
+    private final Owner owner;
     private int streamsMax;
     private int nextStreamId = 1;
     private boolean opening = true;
@@ -29,10 +29,10 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     /** No call is due before this, so most sweeps skip the streams. */
     private long earliestDeadlineNs = Long.MAX_VALUE;
 
-    Http2ClientConnection(Channel channel, Origin origin, boolean usesHuffman, Runnable onRoom) {
+    Http2ClientConnection(Channel channel, Origin origin, boolean usesHuffman, Owner owner) {
         super(channel, usesHuffman);
         this.origin = origin;
-        this.onRoom = onRoom;
+        this.owner = owner;
     }
 
     @Override
@@ -142,6 +142,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         }
         remove(call);
         boolean isWhole = call.status >= 200 && call.hasDeclaredLength();
+        owner.onStatus(isWhole ? call.status : 0);
         call.finish(isWhole ? new Response(call.status, call.headers, call.takeIncoming()) : Response.NO_ANSWER);
     }
 
@@ -160,6 +161,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     private void fail(Call call, Response how) {
         remove(call);
+        owner.onStatus(how.status());
         call.finish(how);
     }
 
@@ -174,6 +176,11 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     @Override
     public void onGoAway(int lastStreamId) {
         failAbove(lastStreamId, Response.NOT_SENT);
+    }
+
+    @Override
+    public void retire() {
+        draining = true;
     }
 
     @Override
@@ -199,7 +206,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     void onActivity() {
         heardSinceSweep = true;
         if (hasRoom()) {
-            onRoom.run();
+            owner.onRoom();
         }
     }
 

@@ -8,14 +8,17 @@ import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Calls one server from one event loop, over a pool of connections that grows as streams run out. It never retries:
  * only the caller knows whether that is safe, though {@link Response#NOT_SENT} always is.
+ *
+ * <p>A connection stays with the address that it was dialled at. So each has a greatest age, and repeated errors bring a new look-up.
  */
 public final class HttpClient implements AutoCloseable {
     /** A request that has found no connection by then fails unsent, so that none leaves long after it was decided. */
@@ -36,8 +41,13 @@ public final class HttpClient implements AutoCloseable {
     private static final long SWEEP_MS = 50;
     private static final long REDIAL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LOG_EVERY_NS = TimeUnit.SECONDS.toNanos(30);
+    private static final Duration GREATEST_AGE = Duration.ofSeconds(30);
+
+    /** An old HTTP/2 connection serves until its successor does. If none can be made, the next try is this much later. */
+    private static final long RENEW_EVERY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final EventLoop loop;
+    private final Addresses addresses = new Addresses();
     private final Dialer dialer;
     private final VersionChoice version;
     private final Executor guard;
@@ -51,29 +61,44 @@ public final class HttpClient implements AutoCloseable {
     private int dialing;
     private long redialAtNs = System.nanoTime();
     private long logAtNs = redialAtNs;
+    private long sentAtNs = redialAtNs;
+    private long renewAtNs = redialAtNs;
+    private long greatestAgeNs = GREATEST_AGE.toNanos();
     private boolean unreachable;
     private boolean sweepScheduled;
     private boolean closed;
     private boolean usesHuffman;
 
-    private final class Pooled {
+    private final class Pooled implements ClientConnection.Owner {
         final boolean http2;
+        final InetAddress address;
         final ClientConnection connection;
         final long connectedNs = System.nanoTime();
+        private long oldAtNs;
         private boolean wasHeard;
+        private boolean isRetired;
 
-        Pooled(Channel channel, boolean http2) {
+        Pooled(Channel channel, InetAddress address, boolean http2) {
             this.http2 = http2;
+            this.address = address;
+            // A burst opens thousands for HTTP/1.1, whose handshakes shouldn't all come again at one moment.
+            oldAtNs = connectedNs
+                    + greatestAgeNs
+                    - (http2 ? 0 : ThreadLocalRandom.current().nextLong(greatestAgeNs / 3));
             connection = http2
-                    ? new Http2ClientConnection(channel, dialer.origin(), usesHuffman, this::onRoom)
-                    : new Http1ClientConnection(channel, dialer.origin(), purpose, this::onRoom);
+                    ? new Http2ClientConnection(channel, dialer.origin(), usesHuffman, this)
+                    : new Http1ClientConnection(channel, dialer.origin(), purpose, this);
         }
 
-        private void onRoom() {
+        @Override
+        public void onRoom() {
             unreachable = false;
             if (!wasHeard && connection.hasHeardServer()) {
                 wasHeard = true;
                 version.heard(http2, connectedNs);
+                if (http2) {
+                    retireIf(other -> other.isOld(connectedNs));
+                }
             }
             if (wasHeard && isSurplus(this)) {
                 connection.abort();
@@ -81,6 +106,25 @@ public final class HttpClient implements AutoCloseable {
             }
             roomy.add(this);
             writeWaiting();
+        }
+
+        @Override
+        public void onStatus(int status) {
+            if (!isRetired && addresses.onStatus(address, status, System.nanoTime())) {
+                leave(this);
+            }
+        }
+
+        /** A NAT that has dropped one connection has most likely dropped the idle ones too, and each would cost a call its timeout. */
+        @Override
+        public void onLost(long writtenNs) {
+            if (wasHeard) {
+                retireIf(other -> other.connection.isUnprovenSince(writtenNs));
+            }
+        }
+
+        boolean isOld(long nowNs) {
+            return !isRetired && nowNs - oldAtNs >= 0;
         }
     }
 
@@ -116,7 +160,12 @@ public final class HttpClient implements AutoCloseable {
         Origin origin = Origin.of(base);
         this.loop = loop;
         this.dialer = new Dialer(
-                loop, origin, origin.isSecure() ? orStandardTrust(tls, protocol) : null, purpose.dialMsMax, budget);
+                loop,
+                origin,
+                origin.isSecure() ? orStandardTrust(tls, protocol) : null,
+                purpose.dialMsMax,
+                budget,
+                addresses);
         version = new VersionChoice(protocol);
         this.guard = guard;
     }
@@ -139,6 +188,11 @@ public final class HttpClient implements AutoCloseable {
         usesHuffman = isOn;
     }
 
+    /** For the connections that it opens from now on. */
+    public void setGreatestAge(Duration age) {
+        greatestAgeNs = age.toNanos();
+    }
+
     /**
      * Call it on the loop. {@code onResponse} is called exactly once, on the loop and never before this returns, with
      * status 0 if no answer came. Timeouts are noticed up to 50 ms late.
@@ -148,6 +202,7 @@ public final class HttpClient implements AutoCloseable {
             throw new IllegalStateException("A client may be used on its own event loop only");
         }
         long nowNs = System.nanoTime();
+        sentAtNs = nowNs;
         var call = new Call(
                 nowNs + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, Integer.MAX_VALUE)), guard, onResponse);
         ClientConnection connection = waiting.isEmpty() ? withRoom() : null;
@@ -226,13 +281,56 @@ public final class HttpClient implements AutoCloseable {
                         .count()
                 : 0;
         while (dialing + opening < wanted && pool.size() + dialing < connectionsMax) {
-            dialing++;
-            dialer.dial(this::onDialed, cause -> {
-                dialing--;
-                if (!(cause instanceof Dialer.NoFileLeft)) {
-                    onUnreachable(cause.toString());
-                }
-            });
+            dial();
+        }
+    }
+
+    private void dial() {
+        dialing++;
+        dialer.dial(this::onDialed, cause -> {
+            dialing--;
+            if (!(cause instanceof Dialer.NoFileLeft)) {
+                onUnreachable(cause.toString());
+            }
+        });
+    }
+
+    /**
+     * If the name leads nowhere else, only this connection is replaced. A balancer may give its successor another backend, and a
+     * server that is merely failing is spared a handshake for every connection.
+     */
+    private void leave(Pooled erring) {
+        Runnable replace = () -> erring.oldAtNs = System.nanoTime();
+        dialer.lookUp(
+                found -> {
+                    if (found.getFirst().equals(erring.address)) {
+                        replace.run();
+                    } else {
+                        retireIf(pooled -> pooled.address.equals(erring.address));
+                    }
+                },
+                _ -> replace.run());
+    }
+
+    private void retireIf(Predicate<Pooled> isDue) {
+        pool.stream().filter(isDue).toList().forEach(this::retire);
+    }
+
+    private void retire(Pooled pooled) {
+        pooled.isRetired = true;
+        pooled.connection.retire();
+    }
+
+    /** All calls share an HTTP/2 connection, and would all wait for the handshake if it were retired first. An unused one needs no successor. */
+    private void renew(Pooled old, long nowNs) {
+        if (!old.http2 || !version.expectsHttp2()) {
+            retire(old);
+        } else if (dialing == 0
+                && sentAtNs - old.oldAtNs >= 0
+                && nowNs - renewAtNs >= 0
+                && pool.stream().noneMatch(pooled -> pooled.http2 && pooled.connection.isOpening())) {
+            renewAtNs = nowNs + RENEW_EVERY_NS;
+            dial();
         }
     }
 
@@ -242,24 +340,24 @@ public final class HttpClient implements AutoCloseable {
             channel.close();
             return;
         }
-        var pooled = new Pooled(channel, version.speaksHttp2(channel));
+        var pooled = new Pooled(channel, address, version.speaksHttp2(channel));
         pool.add(pooled);
         channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
             // This is never inside a send, and comes after the decoder has seen the close, which may end an answer.
             @Override
             public void channelUnregistered(ChannelHandlerContext context) {
-                onClosed(pooled, address);
+                onClosed(pooled);
             }
         });
         scheduleSweep();
         pooled.connection.start();
     }
 
-    private void onClosed(Pooled pooled, InetAddress address) {
+    private void onClosed(Pooled pooled) {
         pool.remove(pooled);
         roomy.remove(pooled);
         if (pooled.connection.timedOut()) {
-            dialer.passOver(address);
+            addresses.passOver(pooled.address);
         }
         pooled.connection.failAll();
         if (pooled.connection.isOpening() && !closed) {
@@ -269,7 +367,7 @@ public final class HttpClient implements AutoCloseable {
                 grow(System.nanoTime());
                 return;
             }
-            dialer.passOver(address);
+            addresses.passOver(pooled.address);
             if (pooled.http2) {
                 onUnreachable("it didn't answer in HTTP/2");
             }
@@ -304,6 +402,9 @@ public final class HttpClient implements AutoCloseable {
         long nowNs = System.nanoTime();
         for (Pooled pooled : List.copyOf(pool)) {
             pooled.connection.sweep(nowNs);
+            if (pooled.isOld(nowNs)) {
+                renew(pooled, nowNs);
+            }
             if (pooled.connection.hasRoom()) {
                 roomy.add(pooled);
             }

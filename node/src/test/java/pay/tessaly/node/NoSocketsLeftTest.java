@@ -51,7 +51,8 @@ class NoSocketsLeftTest {
             port = free.getLocalPort();
         }
         Semaphore received = new Semaphore(0);
-        new PeerNetwork(List.of(loop), "127.0.0.1:" + port, "secret", null).listen(loop, new InetSocketAddress(LOOPBACK, port), (_, _) -> received.release());
+        new PeerNetwork(List.of(loop), "127.0.0.1:" + port, "secret", null)
+                .listen(loop, new InetSocketAddress(LOOPBACK, port), (_, _) -> received.release());
         assertThat(reaches(network(), port, received, 50)).isTrue();
 
         PeerNetwork unlucky = network();

@@ -1,6 +1,12 @@
 package pay.tessaly.cluster.io;
 
 import java.io.IOException;
+import java.net.Authenticator;
+import java.net.InetSocketAddress;
+import java.net.PasswordAuthentication;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
@@ -18,11 +24,14 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /**
- * The SDK's client for one bucket. It calls only the endpoint that it is given: the SDK's searches for credentials, a region,
- * profiles and proxies are all left out, and with them its calls to a metadata service.
+ * The SDK's client for one bucket. It calls only the endpoint that it is given, or the JVM's proxy for that: the SDK's searches for
+ * credentials, a region and profiles are all left out, and with them its calls to a metadata service.
  */
 final class BucketClient {
     private static final Duration LONGEST_CALL = Duration.ofMinutes(2);
+
+    /** A connection stays with the address that it was dialled at, wherever the name has moved. */
+    private static final Duration GREATEST_AGE = Duration.ofSeconds(30);
 
     private final BucketAddress address;
     private final Map<String, String> environment;
@@ -43,6 +52,7 @@ final class BucketClient {
         if (client == null) {
             var credentials = AwsBasicCredentials.create(
                     variable(BucketStore.KEY_ID_VARIABLE), variable(BucketStore.SECRET_VARIABLE));
+            var resolver = new BucketResolver();
             client = S3Client.builder()
                     .endpointOverride(address.endpoint())
                     .forcePathStyle(true)
@@ -53,6 +63,7 @@ final class BucketClient {
                     .fipsEnabled(false)
                     .overrideConfiguration(all -> all.defaultProfileFile(
                                     ProfileFile.aggregator().build())
+                            .addExecutionInterceptor(resolver)
                             .retryStrategy(AwsRetryStrategy.doNotRetry())
                             .apiCallTimeout(LONGEST_CALL))
                     // Some stores keep the chunks' framing as content. Each object has its own authentication.
@@ -62,16 +73,34 @@ final class BucketClient {
                     .httpClientBuilder(Apache5HttpClient.builder()
                             .maxConnections(connections)
                             .socketTimeout(silence)
+                            .connectionTimeToLive(GREATEST_AGE)
+                            .connectionMaxIdleTime(BucketResolver.LONGEST_IDLE)
+                            .dnsResolver(resolver)
                             .expectContinueEnabled(false)
                             // The JVM's default context has the authorities that the operator has added.
                             .tlsSocketStrategy(DefaultClientTlsStrategy.createSystemDefault())
-                            .proxyConfiguration(ProxyConfiguration.builder()
-                                    .useEnvironmentVariableValues(false)
-                                    .useSystemPropertyValues(false)
-                                    .build()))
+                            .proxyConfiguration(proxy()))
                     .build();
         }
         return client;
+    }
+
+    /** The SDK's own reading of the variables makes no exception for loopback, and knows no ranges or domains in {@code NO_PROXY}. */
+    private ProxyConfiguration proxy() {
+        var proxy =
+                ProxyConfiguration.builder().useEnvironmentVariableValues(false).useSystemPropertyValues(false);
+        Proxy chosen = ProxySelector.getDefault().select(address.endpoint()).getFirst();
+        if (chosen.type() == Proxy.Type.HTTP && chosen.address() instanceof InetSocketAddress at) {
+            proxy.endpoint(URI.create("http://" + at.getHostString() + ':' + at.getPort()));
+            PasswordAuthentication login = Authenticator.requestPasswordAuthentication(
+                    at.getHostString(), null, at.getPort(), "http", null, "basic");
+            if (login != null) {
+                proxy.username(login.getUserName())
+                        .password(new String(login.getPassword()))
+                        .preemptiveBasicAuthenticationEnabled(true);
+            }
+        }
+        return proxy.build();
     }
 
     private String variable(String name) throws IOException {

@@ -1,6 +1,7 @@
 package pay.tessaly.load.traffic;
 
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -76,6 +77,8 @@ final class Connections {
         if (client == null) {
             client = new HttpClient(loop, nodes.url(node), null);
             client.setHuffman(nodes.usesHuffman());
+            // New connections would land unevenly on a node's loops, and a run would measure that.
+            client.setGreatestAge(Duration.ofDays(365));
             clients[node][slot] = client;
         }
         client.send(request, timeoutMs, response -> {
