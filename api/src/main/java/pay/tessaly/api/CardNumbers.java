@@ -77,7 +77,7 @@ final class CardNumbers {
         if (written.length() < MIN_DIGITS || !hasEnoughDigits(written)) {
             return false;
         }
-        String text = plain(written);
+        String text = StandardIds.mask(plain(written));
         return RARER_GROUPS.matcher(text).results().anyMatch(form -> isCard(form.group(), COMMON))
                 || Arrays.stream(bare).anyMatch(each -> each.occurIn(text));
     }
@@ -101,7 +101,7 @@ final class CardNumbers {
             return false;
         }
         String text = Ids.isValid(written) ? written : plain(written);
-        return hasCheckDigit(text) && search(text, isToken);
+        return hasCheckDigit(text) && search(StandardIds.mask(text), isToken);
     }
 
     /** Whether any digits that {@link #search} could take for a number end in their check digit. It spares most UUIDs the patterns. */

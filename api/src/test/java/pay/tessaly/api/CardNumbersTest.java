@@ -83,7 +83,9 @@ class CardNumbersTest {
                 "Visa 42 42 42 42 42 42 42 42, 12/30",
                 "cc 4 2 4 2 4 2 4 2 4 2 4 2 4 2 4 2",
                 "card 42424242424242421230",
-                "pan=42424242424242421228123"
+                "pan=42424242424242421228123",
+                "7d444840-9dc0-11d1-b245-5ffdce74fad2 4242424242424242",
+                "01ARZ3NDEKTSV4RRFFQ69G5FAV,4242-4242-4242-4242"
             })
     void aCardNumberIsFoundHoweverItIsWritten(String text) {
         assertThat(CardNumbers.occursIn(text)).isTrue();
@@ -199,6 +201,32 @@ class CardNumbersTest {
                 .noneMatch(CardNumbers::occursInToken);
     }
 
+    /** Each form has its letters where they do most harm, and digits in all other places. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cc######-####-4###-8###-############",
+                "CC######-####-7###-9###-############",
+                "########-####-4###-8###-############",
+                "########-####-####-a###-cc##########",
+                "a#######-cc##-4###-8###-############",
+                "order-cc######-####-4###-8###-############",
+                "card-########-####-4###-8###-############",
+                "urn:uuid:cc######-####-4###-8###-############",
+                "{cc######-####-4###-8###-############}",
+                "cc######################",
+                "4#######################",
+                "cc##############",
+                "4###############EXP#######",
+                "order_4#########################"
+            })
+    void noIdInAStandardFormIsTakenForACard(String form) {
+        assertThat(filledIn(form).limit(20_000))
+                .noneMatch(id -> CardNumbers.occursInToken(id)
+                        || CardNumbers.occursIn(id)
+                        || CardNumbers.occursInRarerForm(id, BareNumbers.values()));
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -269,11 +297,13 @@ class CardNumbersTest {
                 "1Z4###############"
             })
     void ordinaryNumbersPass(String form) {
+        assertThat(filledIn(form).limit(5000)).noneMatch(CardNumbersTest::isRefused);
+    }
+
+    private static Stream<String> filledIn(String form) {
         Random random = new Random(1);
         Pattern digit = Pattern.compile("#");
-        assertThat(Stream.generate(() -> digit.matcher(form).replaceAll(_ -> Integer.toString(random.nextInt(10))))
-                        .limit(5000))
-                .noneMatch(CardNumbersTest::isRefused);
+        return Stream.generate(() -> digit.matcher(form).replaceAll(_ -> Integer.toString(random.nextInt(10))));
     }
 
     @Test
