@@ -40,6 +40,6 @@ final class Saves {
     void requireKept() {
         Reply last = world.client().await("PUT", "/v1/checkouts/afterwards", Probe.CHECKOUT);
         Violation.unless(last.isSuccess(), "a checkout wasn't saved: %s", last);
-        saved.forEach(world.client()::get);
+        List.copyOf(saved).forEach(world.client()::get);
     }
 }

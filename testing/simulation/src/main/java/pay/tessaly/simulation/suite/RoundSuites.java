@@ -8,6 +8,7 @@ import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.consensus.RoundTrips;
 import pay.tessaly.simulation.fault.Ambush;
 import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.script.RaftCloseCalls;
 import pay.tessaly.simulation.script.RoundCloseCalls;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Scenario;
@@ -32,6 +33,12 @@ final class RoundSuites {
                                 "round-close-calls",
                                 RoundSuites::brief,
                                 world -> List.of(new RoundCloseCalls(world), new ReplicasAgree(world))),
+                        15),
+                new Listed(
+                        new Suite(
+                                "raft-close-calls",
+                                RoundSuites::brief,
+                                world -> List.of(new RaftCloseCalls(world), new ReplicasAgree(world))),
                         15));
     }
 
