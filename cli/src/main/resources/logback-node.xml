@@ -1,6 +1,5 @@
 <configuration>
   <appender name="stdout" class="ch.qos.logback.core.ConsoleAppender">
-    <filter class="pay.tessaly.cli.rehearsal.ScratchLogFilter"/>
     <encoder class="net.logstash.logback.encoder.LoggingEventCompositeJsonEncoder">
       <providers>
         <timestamp>
@@ -19,6 +18,16 @@
       </providers>
     </encoder>
   </appender>
+  <!-- Only this appender's own thread writes. If nobody reads the output, the queue fills and later lines are dropped. -->
+  <appender name="queue" class="net.logstash.logback.appender.LoggingEventAsyncDisruptorAppender">
+    <filter class="pay.tessaly.cli.rehearsal.ScratchLogFilter"/>
+    <listener class="pay.tessaly.node.NodeLog$DropCounter"/>
+    <ringBufferSize>16384</ringBufferSize>
+    <threadNameFormat>log-output</threadNameFormat>
+    <!-- It would report each drop on standard output, from the thread that must not wait. -->
+    <addDefaultStatusListener>false</addDefaultStatusListener>
+    <appender-ref ref="stdout"/>
+  </appender>
   <logger name="io.microraft" level="ERROR"/>
   <!-- It logs an error whenever its timer outlasts a hand-over that has ended. A leader deals with a failed one itself. -->
   <logger name="io.microraft.impl.task.TransferLeadershipTask" level="OFF"/>
@@ -30,6 +39,6 @@
   <logger name="org.apache.hc" level="WARN"/>
   <logger name="software.amazon.awssdk" level="WARN"/>
   <root level="${TPAY_LOG_LEVEL:-INFO}">
-    <appender-ref ref="stdout"/>
+    <appender-ref ref="queue"/>
   </root>
 </configuration>

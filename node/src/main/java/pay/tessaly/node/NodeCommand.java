@@ -59,10 +59,12 @@ public abstract class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        Fatal.flushLogBy(NodeLog::close);
         Running node;
         try {
             node = start();
         } catch (IllegalArgumentException | UncheckedIOException | Format.UnknownVersionException refusal) {
+            NodeLog.close();
             System.err.println("tpay node: " + refusal.getMessage());
             return 1;
         }
@@ -81,6 +83,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         ServerConfig config = options.config();
+        NativeLibraries.load();
         Identity clients = options.towardsClients();
         Identity peers = options.towardsPeers();
         InetSocketAddress http = options.local(options.http, clients);
@@ -114,6 +117,7 @@ public abstract class NodeCommand implements Callable<Integer> {
                                 .map(loop -> endpoint(loop, url, Protocol.HTTP_1_1))
                                 .toList()));
         server.meters().reactors().getFirst().watch(HeapMeters::addTo);
+        server.meters().reactors().getFirst().watch(NodeLog::addTo);
         watchExpiry(server, httpTls, "clients");
         watchExpiry(server, accepting, "nodes");
         acceptLossIfNamed(config.node().lossConsent(), host, server.node().view());
@@ -190,6 +194,6 @@ public abstract class NodeCommand implements Callable<Integer> {
         LockSupport.parkNanos(LINGER_NS);
         running.http.drain(DRAIN);
         // A clean stop exits with 0, where the JVM would report the signal.
-        Runtime.getRuntime().halt(0);
+        Fatal.halt(0);
     }
 }

@@ -12,7 +12,23 @@ public final class Fatal {
     /** Tells a supervisor that starting it again is of no use. */
     private static final int DISMISSED_EXIT_CODE = 78;
 
+    private static volatile Runnable flushLog = () -> {};
+
     private Fatal() {}
+
+    /** @param flush must give up after a moment, since the log's reader may hang */
+    public static void flushLogBy(Runnable flush) {
+        flushLog = flush;
+    }
+
+    /** Only one thread gets past the lock, so that a second failure doesn't cut off the first one's report. */
+    public static synchronized void halt(int exitCode) {
+        try {
+            flushLog.run();
+        } finally {
+            Runtime.getRuntime().halt(exitCode);
+        }
+    }
 
     public static void runOrHalt(Runnable task) {
         try {
@@ -23,12 +39,12 @@ public final class Fatal {
                 scratch.uncaughtException(Thread.currentThread(), failure);
             } else if (failure instanceof Dismissal) {
                 LOG.error(failure.getMessage());
-                Runtime.getRuntime().halt(DISMISSED_EXIT_CODE);
+                halt(DISMISSED_EXIT_CODE);
             } else {
                 LOG.error(
                         "the node stops, and will recover from its disk and its peers when it is started again",
                         failure);
-                Runtime.getRuntime().halt(EXIT_CODE);
+                halt(EXIT_CODE);
             }
         }
     }

@@ -50,6 +50,7 @@ public enum Metric {
     HEAP_USED_BYTES(Type.GAUGE, "The heap in use, garbage included."),
     HEAP_RETAINED_BYTES(Type.GAUGE, "The heap in use after each of its parts was last collected."),
     HEAP_MAX_BYTES(Type.GAUGE, "The heap's limit. A node that needs more exits."),
+    LOG_LINES_DROPPED(Type.COUNTER, "Lines of the log that were dropped, because its reader was too far behind."),
     PENDING_LEGS(Type.GAUGE, "Legs whose funds have yet to be released, on the shards that this node leads."),
     RELEASE_LAG(Type.AGE, "How long the funds that are next to be released have been due."),
     WEBHOOK_LAG(Type.AGE, "How long the oldest event that a webhook hasn't taken has been waiting.", "webhook"),

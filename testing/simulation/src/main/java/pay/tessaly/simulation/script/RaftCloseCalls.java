@@ -74,7 +74,8 @@ public final class RaftCloseCalls implements Scenario {
         acks.forEach(ack -> ack.arrival().run());
         appends.getFirst().arrival().run();
         stage.await(() -> Stage.leads(follower) || Stage.leads(third), "a successor");
-        world.time().count("repeated appends behind later commits", saves.paths().size() > 1 ? 1 : 0);
+        world.time()
+                .count("repeated appends behind later commits", saves.paths().size() > 1 ? 1 : 0);
     }
 
     /** A vote arrives when its candidate stands again. The voter is free by then, and could elect another in that term. */
@@ -106,7 +107,8 @@ public final class RaftCloseCalls implements Scenario {
         Machine old = stage.leader();
         stage.letThrough(message -> message.kind() != APPENDED);
         saves.submit(old);
-        long index = stage.next(message -> message.from() == old && !message.entries().isEmpty())
+        long index = stage.next(
+                        message -> message.from() == old && !message.entries().isEmpty())
                 .entries()
                 .getLast()
                 .position()
