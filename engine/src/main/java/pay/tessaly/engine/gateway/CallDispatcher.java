@@ -326,21 +326,22 @@ public final class CallDispatcher {
         return inFlightCall != null && gatherer.take(inFlightCall, outcome);
     }
 
-    /** Takes a callback's outcome, if its operation is that of an open call. It waits for no sibling, since the callback's answer waits for it. */
-    public void calledBack(Outcome outcome, long fingerprint, GatewaySet signers) {
+    /** Takes a callback's outcome, and returns true, if its operation is that of an open call. It waits for no sibling, since the callback's answer waits for it. */
+    public boolean calledBack(Outcome outcome, long fingerprint, GatewaySet signers) {
         InFlightCall inFlightCall = find(outcome.ref());
         if (inFlightCall == null) {
             if (outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION) {
                 onStrayAuthorization.calledBack(outcome, fingerprint, signers);
             }
-            return;
+            return false;
         }
         if (signers.has(inFlightCall.scheduler.place()) && inFlightCall.isOwn(outcome.operation(), fingerprint)) {
             inFlightCall.decide(outcome);
             gatherer.release(inFlightCall);
-        } else {
-            inFlightCall.scheduler.mismatchedCallback(outcome.ref());
+            return true;
         }
+        inFlightCall.scheduler.mismatchedCallback(outcome.ref());
+        return false;
     }
 
     /** A decision is true for ever, so one that comes after the term as leader is passed on. A dead key's proof isn't. */

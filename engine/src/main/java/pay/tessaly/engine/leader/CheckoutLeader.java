@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Decision;
@@ -38,6 +39,7 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.OwedSale;
 import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.checkout.SpareOperation;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
@@ -165,6 +167,21 @@ public final class CheckoutLeader extends SagaLeader {
         return command instanceof CheckoutCommand.Submit submit
                 ? admitCheckout(submit)
                 : Decision.commitUnless(admitOther(command));
+    }
+
+    /** Support may search by an operation's id as soon as its callback is answered, and nothing else has saved this one's. */
+    @Override
+    void unclaimed(Callback callback) {
+        Outcome told = callback.outcome();
+        if (orchestrator.level().atLeast(FeatureLevel.V0_6)
+                && orchestrator.find(told.ref().owner()) instanceof Checkout checkout
+                && !SpareOperation.isOwn(told, checkout, orchestrator)
+                && checkout.abandoned()
+                        .with(context.gateways().of(checkout).place())
+                        .places()
+                        .anyMatch(callback.signers()::has)) {
+            leader.propose(LaterSearches.found(new SpareOperation(checkout.key(), told.operation())));
+        }
     }
 
     private void showUndoingBeforeResume(String id) {

@@ -91,13 +91,18 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
 
     /** The gateway won't repeat a callback that is answered, so the answer waits for all that the leader makes of it. */
     Decision take(Callback callback) {
-        dispatcher.calledBack(callback.outcome(), callback.fingerprint(), callback.signers());
+        if (!dispatcher.calledBack(callback.outcome(), callback.fingerprint(), callback.signers())) {
+            unclaimed(callback);
+        }
         dispatcher.noticeHold(callback.outcome());
         OperationRef ref = callback.outcome().ref();
         return ref.kind() == OperationRef.Kind.AUTHORIZATION && calls.isLookingUp(ref.owner())
                 ? new Decision.AnswerNow(Answer.unavailable("the checkout is being looked up after a restore"))
                 : new Decision.AnswerOnceCommitted(OK);
     }
+
+    /** The callback is about no open call. */
+    void unclaimed(Callback callback) {}
 
     @Override
     public @Nullable Answer lossAgainstCommand(PartTag tag, Decoder command) {

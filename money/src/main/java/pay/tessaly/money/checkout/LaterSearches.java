@@ -128,8 +128,8 @@ public final class LaterSearches implements Part, Splitting {
     }
 
     private void keep(SpareOperation spare) {
-        if (ownership.owns(spare.checkout()) && history.find(spare.key()) == null) {
-            history.append(Stored.SPARE_OPERATION, spare.key(), spare);
+        if (ownership.owns(spare.checkout())) {
+            spare.keepIn(history);
         }
     }
 

@@ -199,6 +199,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             Outcome outcome = judge(told, checkout, context.nowMs());
             if (checkout.settle(outcome, context)) {
                 context.effects().settled(outcome.ref());
+                SpareOperation.keepIfReplaced(outcome, refundable.history(), level);
                 changed = true;
                 if (outcome.operation().isEmpty()
                         && outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION

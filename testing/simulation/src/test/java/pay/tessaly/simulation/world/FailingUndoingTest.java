@@ -2,6 +2,8 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +48,29 @@ class FailingUndoingTest extends DoubtWorld {
         time.passMs(60_000);
 
         assertThat(status(CHECKOUT)).isEqualTo("compensated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"void", "refund"})
+    void aSearchFindsTheFirstAttemptAfterOthers(String type) {
+        List<Response> declines = new ArrayList<>();
+        world.gateway().intercept(request -> {
+            if (!request.target().equals("/v1/" + type + 's') || declines.size() == 2) {
+                return null;
+            }
+            declines.add(decline(type, request));
+            return declines.getLast();
+        });
+        order(CHECKOUT, "tok_decline_second_capture");
+        time.passMs(60_000);
+        assertThat(status(CHECKOUT)).isEqualTo("compensated");
+
+        String first =
+                new JsonMapper().readTree(declines.getFirst().body()).path("id").asString();
+        assertThat(world.client()
+                        .get("/v1/search/checkouts?gateway_operation=" + first)
+                        .path("checkouts"))
+                .hasSize(1);
     }
 
     private Response decline(String type, Request request) {
