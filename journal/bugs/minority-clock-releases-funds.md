@@ -14,4 +14,7 @@
 
 **Later.** A node that restarted beside peers which were guessing waited the whole 60 s again, and its shards with it. A peer now says that it guesses, from the level of 0.4 on, and the wait is then 4 s. The guess itself is still not passed on. `StartingTest` shows it.
 
-**What is left.** A minority that starts alone, and whose clocks are all wrong, goes by them after 60 s. It must start some time, or the dead could never be replaced. In a cluster of 15 or more, a starting node whose whole sample is starting too, and shares its error, believes it until a peer with the right time is heard.
+**The last two cases** were errors under five minutes, which fit a node's last run, so that nobody asked the gateway. A minority that started alone went by its clocks after 60 s. And in a cluster of 15 or more, a starting node believed a sample that was starting too and shared its error.
+
+Every gateway now gives a `Date`. A minority's guess is the earlier of its clocks and that, and without one it waits. A sample that is no majority counts only if the `Date` agrees to 2 s; otherwise the node asks the other members.
+We didn't take the gateway's time outright: if that is the clock which is ahead, it would do the very harm. `MINORITY_STARTS_ALONE` in `wrong-clocks` and its planted bug show the first case, and `ClusterClockTest` both.

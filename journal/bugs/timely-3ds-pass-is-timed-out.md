@@ -1,6 +1,6 @@
 # timely-3ds-pass-is-timed-out
 
-**Fixed, unless an adapter without `passed_at` can't be read at the deadline.** **Found by** a model's reading of this project's manual and journal.
+**Fixed.** **Found by** a model's reading of this project's manual and journal.
 
 **How it showed.** Two shoppers passed 20 s early, unreported, and both timed out. For one the reads got 502 for two minutes. For the other the adapter gave no `passed_at`. Likewise an unreported failure in the last 30 s read `timed_out`.
 
@@ -20,9 +20,11 @@ So R is now the read that is sent at the deadline, which was made anyway. It mis
 | Count whatever the last read shows, however late it is answered | **Built, and taken out.** The open test passes, and `anUndatedPassThatIsOverASecondLateIsNeverCharged` fails |
 | More reads before the deadline | They shorten the gap, and can't close it |
 
-**What has no fix.** If that read takes over a second, an undated pass since the last answered read looks just like one that came over a second late. Neither counts. The protocol demands `passed_at`, and `check-gateway` says whether passes are dated.
-A failure in the last second reads `timed_out`, since failures have no time.
+That left a pass whose last read took over a second: undated, it looks just like one that came over a second late.
 
-**Cost.** Two more reads and commits for a shopper who walks away. A checkout stays `requires_action` for as long as its reads get no answer; its shop can cancel it.
+**Since 0.7 `passed_at` is required,** and the profile promises it. The two early reads and the second of grace are gone, and a pass is judged by its own time, however late it is read.
+Deleting the early reads alone would have made an unreported failure in the last 30 s read `timed_out` again, since a failure has no time. So a decline now counts until the wait is given up. One that came just after the deadline then reads `authorization_declined`, which is true too.
 
-**Tests.** `ShopperDeadlinesTest`: `aPassCountsHoweverLongItsReadsFail`, `anUnreportedPassCountsAtAnAdapterThatDoesNotDateIt`, `anUnreportedFailureBeforeTheDeadlineIsADecline`, `anUnreportedAndUndatedPassCountsInTheLastSecond`, `anUndatedPassThatIsOverASecondLateIsNeverCharged`, and `anUndatedPassCountsThoughTheGatewayCannotBeReadAtTheDeadline`, which is expected to fail. `ChallengedShoppers` accepted any `timed_out` of an order with a short `timeout_s`. It requires that this time ran out after a pass that counted.
+**Cost.** A checkout stays `requires_action` for as long as its reads get no answer; its shop can cancel it.
+
+**Tests.** `ShopperDeadlinesTest`: `aPassCountsHoweverLongItsReadsFail`, `anUnreportedPassCountsThoughTheGatewayCannotBeReadAtTheDeadline`, `aLatePassIsNeverCharged`, `anUnreportedFailureBeforeTheDeadlineIsADecline` and `aShortChallengeIsReadOnlyAtItsDeadline`.

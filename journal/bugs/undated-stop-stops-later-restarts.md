@@ -10,4 +10,4 @@
 
 **Cost.** None. If all nodes restart by then, they wait for `confirm-time`, since nothing tells those days from a clock's error.
 
-**Test.** `UndatedStopTest.aNodeThatRestartsDaysLaterRejoinsUnlessTheClocksHaveJumpedAgain`.
+**Later.** Release 0.7 requires `Date`, so this guess and its test are gone.

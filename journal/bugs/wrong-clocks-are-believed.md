@@ -1,6 +1,6 @@
 # wrong-clocks-are-believed
 
-**Found by** a model's reading of this project's manual and code. **Fixed** beside an adapter that sends `Date`, and narrowed beside one that doesn't.
+**Found by** a model's reading of this project's manual and code. **Fixed.**
 
 **How it showed.** Nodes that started with clocks which were all ahead voided holds and released funds early, and the ledger's time never goes back.
 
@@ -16,13 +16,12 @@
 **What failed.** An earlier fix went on from the time of the last run, which holds expiries and releases back. But if the stop was real, entries are then dated too early, and each new hold expires early by the length of the stop once the time is confirmed. Only waiting is right in both histories.
 
 **What was built and undone.** The nodes first waited even if their gateway answered without a `Date`. Each real stop then needed an operator, and two older checks on real processes, which restart up to three days later, never got a cluster.
-Beside such an adapter, a majority's clocks still date payments for four days, where it was fourteen.
+So in 0.6 a majority's clocks dated payments there for up to four days, as a guess under which no hold expired and no funds were released. That took a health check, two flags in each reading and [a bug of its own](undated-stop-stops-later-restarts.md), and still misdated entries.
 
-But such a time stays a guess, and what can wait for a witness does: no hold expires, and no funds are released. A guess isn't saved as the last run, so a restart ends no doubt, and a node with an empty folder takes the doubt over from its peers.
-Entries are still dated by the wrong clocks, and open checkouts and challenges time out by them.
+**Since 0.7 `Date` is required,** and all of that is gone. An answer without one, such as a proxy's error, counts as none. A node with no last run, as after `init` or a restore, also waits for a `Date`: it used to believe its peers' clocks if they answered before the gateway did.
 
-**What has no fix.** If the gateway's clock errs with the nodes', or a new or restored cluster hears no `Date`, every source agrees. No rule can tell that from right clocks.
+**What has no fix.** If the gateway's clock errs with most of the nodes', every source agrees. No rule can tell that from right clocks.
 
-**Cost.** After a stop of all nodes for over five minutes, payments wait for a gateway. If no adapter sends `Date`, expiries and releases wait for `confirm-time`, and after a stop of over four days so do payments. [Days of running](undated-stop-stops-later-restarts.md) on a guess count as part of that stop.
+**Cost.** After a stop of all nodes for over five minutes, and at a cluster's first start, no shard of payments is led until a gateway answers or an operator confirms the time.
 
-**Test.** `UnwitnessedTimeTest`, `UndatedStopTest`, and `ClusterClockTest.aStartFarFromTheLastRunWaitsForAWitness` and `aFirstStartWaitsWhileTheClocksAreAheadOfTheService`. `clocksADayAheadAreNotBelievedBesideAServiceWithNoDate` is expected to fail.
+**Test.** `UnwitnessedTimeTest`, and `ClusterClockTest.aStartFarFromTheLastRunWaitsForAWitness` and `aFirstStartWaitsForTheServiceAndWhileTheClocksAreAheadOfIt`.

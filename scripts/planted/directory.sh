@@ -12,6 +12,7 @@ plant short-jump-followed wrong-clocks health/ClusterClock '.sinceMs >= LASTING_
 plant long-jump-followed wrong-clocks health/ClusterClock '(!isLarge(toOffsetMs) || witnesses.confirm(toOffsetMs))' true
 plant cold-start-believes-clocks wrong-clocks health/ClusterClock 'take.accept(witnesses.atStart(agreed))' 'take.accept(agreed)'
 plant minority-guesses-soon wrong-clocks health/ClusterClock 'waitedMs >= patienceMs(poll)' 'waitedMs >= 1500'
+plant minority-needs-no-witness wrong-clocks health/ClusterClock 'this::guessIfWitnessed' 'this::guess'
 plant only-sample-polled wrong-clocks directory/ClockPoller '!clock.isInDoubt()' true
 plant laggards-ignored divided-decisions api/Exchange '!laggards.isEmpty()' false
 plant old-samples-ignored divided-decisions directory/SettingsReach 'laggards.retainAll(names);' 'laggards.clear();'

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.health.ClusterClock;
-import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.host.Loop;
 
 /** Collects the peers' clocks for {@link ClusterClock}: the sample's always, and every member's while it is in doubt. */
@@ -45,12 +44,7 @@ final class ClockPoller {
         byAddress.put(
                 from,
                 new Heard(
-                        new ClusterClock.Reading(
-                                pong.systemMs() - readMs,
-                                checked,
-                                guesses,
-                                pong.health().fails(HealthReport.TIME_CHECK),
-                                pong.health().fails(ClusterClock.CHECK)),
+                        new ClusterClock.Reading(pong.systemMs() - readMs, checked, guesses),
                         pong.askedMs(),
                         loop.nowMs()));
         if (!clock.isConfirmed()) {

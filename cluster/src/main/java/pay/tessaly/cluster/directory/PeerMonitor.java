@@ -39,7 +39,6 @@ final class PeerMonitor {
     }
 
     Gossip.Pong answer(Gossip.Ping ping, long version) {
-        clock.beforeReading();
         long unconfirmed = clock.isChecked() ? Gossip.Pong.GUESSED : Gossip.Pong.UNCHECKED;
         long checkedMs = clock.isConfirmed() ? loop.wallMs() : unconfirmed;
         return new Gossip.Pong(

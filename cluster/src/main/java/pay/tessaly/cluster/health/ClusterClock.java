@@ -43,27 +43,17 @@ public final class ClusterClock {
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
     private static final String UNWITNESSED = """
-            the nodes' clocks are over five minutes from their last run, or ahead of the gateway's, and no gateway's Date agrees \
-            with them. Payments wait until one does. If the clocks are right, run `tpay cluster confirm-time`""";
+            nothing confirms the nodes' clocks: they are over five minutes from their last run, or there was none, or most nodes \
+            are silent. Payments wait until a gateway's Date agrees with them. If the clocks are right, run `tpay cluster confirm-time`""";
 
-    private static final String UNDATED = """
-            the nodes were stopped for over five minutes by their clocks, and no gateway sends a Date to confirm that. No hold expires \
-            and no funds are released until one does. If the clocks are right, run `tpay cluster confirm-time`""";
     private static final long NEVER = Long.MAX_VALUE;
 
     /**
      * One peer's clocks: its system's, and its time of day if that is confirmed.
      *
      * @param guesses whether it has given up waiting for a majority
-     * @param isUndated whether it goes by the clocks for want of a witness
-     * @param hasStepped whether its system's clock has left the time that it goes by
      */
-    public record Reading(
-            long systemOffsetMs,
-            OptionalLong checkedOffsetMs,
-            boolean guesses,
-            boolean isUndated,
-            boolean hasStepped) {}
+    public record Reading(long systemOffsetMs, OptionalLong checkedOffsetMs, boolean guesses) {}
 
     /**
      * The peers that have answered lately.
@@ -85,12 +75,6 @@ public final class ClusterClock {
             return Stream.concat(Stream.of(own), peers.stream().map(Reading::systemOffsetMs))
                     .sorted()
                     .toList();
-        }
-
-        /** Whether a peer that is running goes by this time for want of a witness. */
-        private boolean runsUndatedAt(long offsetMs) {
-            return peers.stream()
-                    .anyMatch(peer -> peer.isUndated && !peer.hasStepped && agree(peer.systemOffsetMs, offsetMs));
         }
 
         private boolean isComplete() {
@@ -171,18 +155,11 @@ public final class ClusterClock {
     public boolean wantsWitness() {
         Step seen = step;
         return (seen != null && isLarge(seen.toOffsetMs))
-                || (!isConfirmed() && (awaitsWitness || lacksWitness || isUndated() || witnesses.areAllMissing()));
+                || (!isConfirmed() && (awaitsWitness || lacksWitness || witnesses.areAllMissing()));
     }
 
     public long systemMs() {
         return system.wallMs();
-    }
-
-    /** A starting peer may take an undated node's clock over, so the check of that clock must be as fresh as the reading. */
-    public void beforeReading() {
-        if (isUndated()) {
-            report(systemOffsetMs());
-        }
     }
 
     public void compare(Poll poll) {
@@ -253,52 +230,42 @@ public final class ClusterClock {
         List<Long> clocks = poll.clocks(own);
         List<Long> checked = poll.checked();
         OptionalLong most = poll.majority(clocks);
-        awaitsWitness = clocks.stream().anyMatch(witnesses::areAwaitedFor);
+        boolean isSampleAlike = poll.silent == 0 && allAgree(clocks, own);
+        awaitsWitness = clocks.stream().anyMatch(witnesses::areAwaitedFor)
+                || (most.isEmpty() && (isSampleAlike || waitedMs >= LISTEN_MS));
         if (!checked.isEmpty()) {
             adopt(median(checked), own);
-        } else if (poll.silent == 0 && allAgree(clocks, own)) {
-            startAt(own, poll, waitedMs, true, time -> settle(time, own, poll));
+        } else if (isSampleAlike && (most.isPresent() || witnesses.agreeWith(own))) {
+            startAt(own, waitedMs, time -> settle(time, own, poll));
         } else if (most.isPresent() && (poll.isComplete() || waitedMs >= LISTEN_MS)) {
-            startAt(most.getAsLong(), poll, waitedMs, true, time -> settle(time, own, poll));
+            startAt(most.getAsLong(), waitedMs, time -> settle(time, own, poll));
         } else if (poll.isComplete() || waitedMs >= patienceMs(poll)) {
             // Between clocks that nothing else tells apart, the earlier does less harm: a shard's time ignores it.
-            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), poll, waitedMs, false, this::guess);
+            startAt(poll.isComplete() ? median(clocks) : clocks.getFirst(), waitedMs, this::guessIfWitnessed);
         }
-        inDoubt = !isConfirmed() && !isUndated() && waitedMs >= LISTEN_MS;
+        inDoubt = !isConfirmed() && waitedMs >= LISTEN_MS;
     }
 
     /** Every time that a starting node takes from clocks, and not from a running peer, passes the witnesses here. */
-    private void startAt(long agreed, Poll poll, long waitedMs, boolean isOfMajority, LongConsumer take) {
+    private void startAt(long agreed, long waitedMs, LongConsumer take) {
         if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
             return;
         }
         if (witnesses.leaveOpen(agreed)) {
-            if (isOfMajority && (witnesses.isShortUndatedStop(agreed) || poll.runsUndatedAt(agreed))) {
-                goOnUndated(agreed);
-            } else {
-                awaitWitness();
-            }
+            awaitWitness();
             return;
         }
         take.accept(witnesses.atStart(agreed));
-        if (agree(agreed, offsetMs)) {
+        if (!isChecked() || agree(agreed, offsetMs)) {
             step = null;
         } else {
             noteStep(agreed);
         }
     }
 
-    /** A guess isn't saved as the time of the last run, so the next start is in the same doubt. */
-    private void goOnUndated(long agreed) {
-        health.fail(HealthReport.TIME_CHECK, UNDATED);
-        if (trust == Trust.NONE || agreed - offsetMs <= TOLERANCE_MS) {
-            offsetMs = agreed;
-        }
-        trust = Trust.GUESSED;
-    }
-
-    private boolean isUndated() {
-        return health.fails(HealthReport.TIME_CHECK);
+    /** A minority's clocks may all be ahead, which would void holds and release funds early. So a guess is never later than its witness. */
+    private void guessIfWitnessed(long guessMs) {
+        witnesses.limit(guessMs).ifPresentOrElse(this::guess, this::awaitWitness);
     }
 
     private void awaitWitness() {
@@ -316,9 +283,7 @@ public final class ClusterClock {
 
     /** A node with an empty folder mustn't confirm a time to peers that have a reason to doubt it. */
     private void settle(long agreed, long own, Poll poll) {
-        if (witnesses.areSilentOn(agreed) && poll.peers.stream().anyMatch(Reading::isUndated)) {
-            goOnUndated(agreed);
-        } else if (hasClusterRun
+        if (hasClusterRun
                 && witnesses.areSilentOn(agreed)
                 && !poll.peers.stream().allMatch(Reading::guesses)) {
             offsetMs = agreed;
@@ -354,9 +319,6 @@ public final class ClusterClock {
         offsetMs = agree(own, agreed) ? own : agreed;
         step = null;
         trust = Trust.CONFIRMED;
-        if (isUndated()) {
-            health.pass(HealthReport.TIME_CHECK);
-        }
     }
 
     private void report(long own) {

@@ -17,9 +17,6 @@ public record HealthReport(boolean impaired, List<Failure> failures) implements 
     /** Fails while one of a node's shards is known to have lost commits. */
     public static final String ROLLBACK_CHECK = "rollback";
 
-    /** Fails while only the nodes' clocks say how long the cluster was stopped. Nothing that can wait is done by the time of day then. */
-    public static final String TIME_CHECK = "time";
-
     public static final HealthReport HEALTHY = new HealthReport(false, List.of());
 
     /** @param detail what is wrong, for an operator */

@@ -18,14 +18,13 @@ public final class TimeWitnesses {
     /** A witness this close to the new time is further from the old one. */
     public static final long TOLERANCE_MS = LARGE_STEP_MS / 2;
 
-    /** Beside a service that dates no answer, a stop over a long weekend needs no operator. */
-    private static final long LONG_STOP_MS = 4 * 86_400_000L;
+    /** A {@code Date} is cut to the second, and is read some time after it was written. */
+    private static final long CLOSE_MS = ClusterClock.TOLERANCE_MS;
 
     private final Loop system;
     /** The time, if none had passed between the last run and this one. */
     private final OptionalLong lastRunOffsetMs;
 
-    private boolean hasServiceAnswered;
     private OptionalLong serviceOffsetMs = OptionalLong.empty();
     private volatile OptionalLong operatorOffsetMs = OptionalLong.empty();
 
@@ -35,10 +34,9 @@ public final class TimeWitnesses {
         lastRunOffsetMs = lastRunMs.stream().map(ms -> ms - system.nowMs()).findAny();
     }
 
-    /** An outside service has just answered, with its time or without. */
-    public void hearService(OptionalLong wallMs) {
-        wallMs.ifPresent(ms -> serviceOffsetMs = OptionalLong.of(ms - system.nowMs()));
-        hasServiceAnswered = true;
+    /** An outside service has just told its time. */
+    public void hearService(long wallMs) {
+        serviceOffsetMs = OptionalLong.of(wallMs - system.nowMs());
     }
 
     /** On any thread of the node that was asked. Others might hear of it too late, so they follow this node's time instead. */
@@ -52,7 +50,9 @@ public final class TimeWitnesses {
 
     /** Whether a node that starts with this time should give the service a moment to answer. */
     boolean areAwaitedFor(long offsetMs) {
-        return !hasServiceAnswered && isFarFromLastRun(offsetMs);
+        return serviceOffsetMs.isEmpty()
+                && !confirm(offsetMs)
+                && (lastRunOffsetMs.isEmpty() || isFarFromLastRun(offsetMs));
     }
 
     /**
@@ -79,20 +79,29 @@ public final class TimeWitnesses {
     boolean leaveOpen(long offsetMs) {
         return !confirm(offsetMs)
                 && (lastRunOffsetMs.isEmpty()
-                        ? serviceOffsetMs.stream().anyMatch(service -> offsetMs - service > LARGE_STEP_MS)
+                        ? serviceOffsetMs.stream().allMatch(service -> offsetMs - service > LARGE_STEP_MS)
                         : isFarFromLastRun(offsetMs) && serviceOffsetMs.stream().allMatch(this::isBeforeLastRun));
     }
 
-    /** Whether no witness but an operator is to be had, and a majority of clocks may do instead. */
-    boolean isShortUndatedStop(long offsetMs) {
-        return hasServiceAnswered
-                && serviceOffsetMs.isEmpty()
-                && lastRunOffsetMs.stream().anyMatch(last -> offsetMs > last && offsetMs - last <= LONG_STOP_MS);
+    /** Whether the service's time is as close to this one as two clocks that agree. */
+    boolean agreeWith(long offsetMs) {
+        return serviceOffsetMs.stream().anyMatch(service -> Math.abs(service - offsetMs) <= CLOSE_MS);
+    }
+
+    /** This time, or the service's if that is earlier. It is empty until the service or an operator has told one that can be right. */
+    OptionalLong limit(long offsetMs) {
+        if (agreeWith(offsetMs) || isNear(operatorOffsetMs, offsetMs)) {
+            return OptionalLong.of(offsetMs);
+        }
+        return serviceOffsetMs.stream()
+                .filter(service -> lastRunOffsetMs.isEmpty() || !isBeforeLastRun(service))
+                .map(service -> Math.min(service, offsetMs))
+                .findAny();
     }
 
     /** Whether there is no last run, and the service has yet to answer. */
     boolean areAllMissing() {
-        return lastRunOffsetMs.isEmpty() && !hasServiceAnswered;
+        return lastRunOffsetMs.isEmpty() && serviceOffsetMs.isEmpty();
     }
 
     /** Whether nothing but the clocks speaks for or against this time. */

@@ -10,29 +10,29 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.cluster.health.ClusterClock.Poll;
 import pay.tessaly.cluster.health.ClusterClock.Reading;
 import pay.tessaly.cluster.host.VirtualLoop;
 
 class ClusterClockTest {
     private static final long DAY_MS = 86_400_000;
+    private static final long MINUTES_MS = 240_000;
     private static final long MONTH_MS = 30 * DAY_MS;
 
     private final VirtualLoop system = new VirtualLoop();
     private final NodeHealth health = new NodeHealth();
-    private ClusterClock clock = start(OptionalLong.empty());
+    private ClusterClock clock = start(OptionalLong.of(system.nowMs()));
 
     private ClusterClock start(OptionalLong lastRunMs) {
         return new ClusterClock(system, health, new TimeWitnesses(system, lastRunMs));
     }
 
     private static Reading starting(long errorMs) {
-        return new Reading(errorMs, OptionalLong.empty(), false, false, false);
+        return new Reading(errorMs, OptionalLong.empty(), false);
     }
 
     private static Reading running(long errorMs) {
-        return new Reading(errorMs, OptionalLong.of(0), false, false, false);
+        return new Reading(errorMs, OptionalLong.of(0), false);
     }
 
     /** In a cluster so small that every peer is asked. */
@@ -100,9 +100,7 @@ class ClusterClockTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLargeStepIsFollowedOnceAWitnessAgrees(boolean isOperator) {
-        LongConsumer witness = isOperator
-                ? clock.witnesses()::hearOperator
-                : ms -> clock.witnesses().hearService(OptionalLong.of(ms));
+        LongConsumer witness = isOperator ? clock.witnesses()::hearOperator : clock.witnesses()::hearService;
         errorAfter(2, running(0), running(0));
         errorAfter(2, running(MONTH_MS), running(MONTH_MS));
         system.pass(ClusterClock.LASTING_MS);
@@ -134,7 +132,7 @@ class ClusterClockTest {
             """)
     void aColdStartHoldsTheClocksAgainstItsLastRun(long clocksDays, long serviceDays, long takenDays) {
         startAfterARun(clocksDays * DAY_MS);
-        clock.witnesses().hearService(OptionalLong.of(system.nowMs() + serviceDays * DAY_MS));
+        clock.witnesses().hearService(system.nowMs() + serviceDays * DAY_MS);
         assertThat(errorAfter(2, starting(clocksDays * DAY_MS), starting(clocksDays * DAY_MS)))
                 .isEqualTo(takenDays * DAY_MS);
         assertThat(clock.isConfirmed()).isTrue();
@@ -142,21 +140,9 @@ class ClusterClockTest {
 
     /** With four peers to ask, those that start are a minority. */
     @ParameterizedTest
-    @CsvSource({
-        "2, 5, true",
-        "2, 1, false",
-        "2, 7, true",
-        "2, 30, true",
-        "2, -1, true",
-        "4, 1, false",
-        "4, 1, true",
-        "4, 30, true"
-    })
-    void aStartFarFromTheLastRunWaitsForAWitness(int asked, long days, boolean doesServiceAnswer) {
+    @CsvSource({"2, 1", "2, 5", "2, 30", "2, -1", "4, 1", "4, 30"})
+    void aStartFarFromTheLastRunWaitsForAWitness(int asked, long days) {
         startAfterARun(days * DAY_MS);
-        if (doesServiceAnswer) {
-            clock.witnesses().hearService(OptionalLong.empty());
-        }
         Reading[] peers =
                 Collections.nCopies(4 / asked, starting(days * DAY_MS)).toArray(Reading[]::new);
         errorAfter(asked, peers);
@@ -176,26 +162,23 @@ class ClusterClockTest {
     @Test
     void aServiceThatIsBehindTheLastRunIsNoWitness() {
         startAfterARun(DAY_MS);
-        clock.witnesses().hearService(OptionalLong.of(system.nowMs() - MONTH_MS));
+        clock.witnesses().hearService(system.nowMs() - MONTH_MS);
 
         assertThat(errorAfter(2, starting(DAY_MS), starting(DAY_MS))).isEqualTo(DAY_MS);
         assertThat(clock.isChecked()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "wrong-clocks-are-believed", withExceptions = AssertionError.class)
-    void clocksADayAheadAreNotBelievedBesideAServiceWithNoDate() {
-        startAfterARun(DAY_MS);
-        clock.witnesses().hearService(OptionalLong.empty());
-        errorAfter(2, starting(DAY_MS), starting(DAY_MS));
-
-        assertThat(clock.isChecked()).isFalse();
-    }
-
-    @Test
-    void aFirstStartWaitsWhileTheClocksAreAheadOfTheService() {
+    void aFirstStartWaitsForTheServiceAndWhileTheClocksAreAheadOfIt() {
         system.setWallErrorMs(DAY_MS);
-        clock.witnesses().hearService(OptionalLong.of(system.nowMs()));
+        clock = start(OptionalLong.empty());
+        errorAfter(2, starting(DAY_MS), starting(DAY_MS));
+        system.pass(2 * ClusterClock.MAX_UNDECIDED_MS);
+        errorAfter(2, starting(DAY_MS), starting(DAY_MS));
+        assertThat(clock.isChecked()).isFalse();
+        assertThat(clock.wantsWitness()).isTrue();
+
+        clock.witnesses().hearService(system.nowMs());
         errorAfter(2, starting(DAY_MS), starting(DAY_MS));
         assertThat(clock.isChecked()).isFalse();
 
@@ -209,7 +192,7 @@ class ClusterClockTest {
         startAfterARun(2 * DAY_MS);
         errorAfter(2, starting(3 * DAY_MS), starting(4 * DAY_MS));
         assertThat(clock.isChecked()).isFalse();
-        clock.witnesses().hearService(OptionalLong.of(system.nowMs()));
+        clock.witnesses().hearService(system.nowMs());
         assertThat(errorAfter(2, starting(3 * DAY_MS), starting(4 * DAY_MS))).isZero();
     }
 
@@ -251,11 +234,11 @@ class ClusterClockTest {
     @Test
     void aMachineThatWasSuspendedCatchesUpAtOnce() {
         errorAfter(2, running(0), running(0));
-        Reading later = new Reading(MONTH_MS, OptionalLong.of(MONTH_MS), false, false, false);
+        Reading later = new Reading(MONTH_MS, OptionalLong.of(MONTH_MS), false);
         assertThat(errorAfter(2, later, later)).isEqualTo(MONTH_MS);
 
         system.setWallErrorMs(2 * MONTH_MS);
-        assertThat(errorAfter(2, new Reading(2 * MONTH_MS, OptionalLong.of(2 * MONTH_MS), false, false, false)))
+        assertThat(errorAfter(2, new Reading(2 * MONTH_MS, OptionalLong.of(2 * MONTH_MS), false)))
                 .as("beside a dead node")
                 .isEqualTo(2 * MONTH_MS);
     }
@@ -268,23 +251,43 @@ class ClusterClockTest {
         assertThat(errorAfter(2, starting(MONTH_MS), running(0))).isZero();
     }
 
+    /** The error is too small for its last run to show. */
     @Test
-    void aMinorityThatStartsAloneWaitsAndThenOnlyGuesses() {
-        system.setWallErrorMs(MONTH_MS);
-        errorAfter(4, starting(MONTH_MS));
+    void aMinorityThatStartsAloneWaitsAndThenGuessesNoLaterThanTheService() {
+        startAfterARun(MINUTES_MS);
+        errorAfter(4, starting(MINUTES_MS));
         system.pass(ClusterClock.MAX_UNDECIDED_MS - 1);
-        errorAfter(4, starting(MONTH_MS));
+        errorAfter(4, starting(MINUTES_MS));
         assertThat(clock.isChecked()).isFalse();
         system.pass(1);
-        errorAfter(4, starting(MONTH_MS));
+        errorAfter(4, starting(MINUTES_MS));
+        assertThat(clock.isChecked()).as("with no witness").isFalse();
+        assertThat(clock.wantsWitness()).isTrue();
+
+        clock.witnesses().hearService(system.nowMs());
+        assertThat(errorAfter(4, starting(MINUTES_MS))).isZero();
         assertThat(clock.isChecked()).isTrue();
         assertThat(clock.isConfirmed()).isFalse();
-        assertThat(errorAfter(4, starting(MONTH_MS), starting(0))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, MINUTES_MS})
+    void aSampleThatAgreesSettlesALargeClustersTimeOnlyWithTheService(long errorMs) {
+        startAfterARun(errorMs);
+        Poll sample = new Poll(Collections.nCopies(6, starting(errorMs)), 6, 0, 15);
+        errorAfter(sample);
+        assertThat(clock.isChecked()).isFalse();
+        assertThat(clock.wantsWitness()).isTrue();
+
+        clock.witnesses().hearService(system.nowMs());
+        errorAfter(sample);
+        assertThat(clock.isChecked()).isEqualTo(errorMs == 0);
     }
 
     @Test
     void aPeerThatGuessesShortensTheWaitAndVouchesForNothing() {
-        Reading guessing = new Reading(MONTH_MS, OptionalLong.empty(), true, false, false);
+        Reading guessing = new Reading(MONTH_MS, OptionalLong.empty(), true);
+        clock.witnesses().hearService(system.nowMs());
         errorAfter(4, guessing);
         system.pass(3000);
         errorAfter(4, guessing);
@@ -311,6 +314,7 @@ class ClusterClockTest {
     @Test
     void twoThatStartAloneAndDisagreeTakeTheEarlierTime() {
         system.setWallErrorMs(MONTH_MS);
+        clock.witnesses().hearService(system.nowMs());
         errorAfter(2, starting(0));
         assertThat(clock.isChecked()).isFalse();
         system.pass(ClusterClock.MAX_UNDECIDED_MS);

@@ -1,7 +1,6 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.List;
-import java.util.OptionalLong;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.http.HttpDates;
@@ -56,9 +55,8 @@ public final class GatewayTime {
 
     private void hear(Response response) {
         long dateMs = HttpDates.parse(response.headers().get("date"), NO_DATE);
-        if (response.status() != 0) {
-            clock.witnesses()
-                    .hearService(dateMs == NO_DATE ? OptionalLong.empty() : OptionalLong.of(dateMs + HALF_A_SECOND_MS));
+        if (dateMs != NO_DATE) {
+            clock.witnesses().hearService(dateMs + HALF_A_SECOND_MS);
         }
     }
 }

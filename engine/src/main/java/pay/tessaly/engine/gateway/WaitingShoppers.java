@@ -56,12 +56,6 @@ public final class WaitingShoppers {
      */
     private static final int MAX_USELESS_LAST_LOOKS = 20;
 
-    /**
-     * A pass with no date counts if a read has shown it by this long after the deadline. So the last read is then the deadline:
-     * it misses no pass that was in time, and takes one that is late only if that came before the wait was given up.
-     */
-    private static final long UNDATED_GRACE_MS = 1000;
-
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final GatewayScheduler scheduler;
@@ -353,10 +347,7 @@ public final class WaitingShoppers {
 
     /** A pass was made no later than now, and no later than the gateway says. */
     private long countsAsPassedMs(GatewayResult.Decided pass) {
-        long wallMs = dispatcher.loop().wallMs();
-        return pass.passedAtMs() == GatewayResult.Decided.UNTOLD
-                ? wallMs - UNDATED_GRACE_MS
-                : Math.min(pass.passedAtMs(), wallMs);
+        return Math.min(pass.passedAtMs(), dispatcher.loop().wallMs());
     }
 
     private @Nullable Wait waitOf(String id) {

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import pay.tessaly.cluster.health.HealthReport;
-import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.BackgroundPace;
@@ -77,7 +75,6 @@ final class CheckoutExpiry {
             Orchestrator orchestrator,
             ShoppersByGateway shoppers,
             Predicate<String> mustWait,
-            NodeHealth health,
             UnaryOperator<List<String>> takeSpareCalls,
             EarlyCaptures earlyCaptures) {
         this.earlyCaptures = earlyCaptures;
@@ -85,8 +82,7 @@ final class CheckoutExpiry {
         this.leader = leader;
         this.orchestrator = orchestrator;
         this.shoppers = shoppers;
-        this.mustWait = mustWait.or(id -> health.fails(HealthReport.TIME_CHECK) && isHold(id))
-                .or(id -> LostCommits.holdUp(leader, orchestrator.level(), id));
+        this.mustWait = mustWait.or(id -> LostCommits.holdUp(leader, orchestrator.level(), id));
         this.takeSpareCalls = takeSpareCalls;
         pace = new BackgroundPace(loop, leader);
     }
@@ -167,10 +163,6 @@ final class CheckoutExpiry {
                 expire(id);
             }
         }
-    }
-
-    private boolean isHold(String id) {
-        return orchestrator.find(id) instanceof Checkout checkout && !checkout.awaitsShopper() && hasExpired(checkout);
     }
 
     private boolean isIdle(String id) {

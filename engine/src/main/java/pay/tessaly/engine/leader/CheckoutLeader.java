@@ -88,7 +88,6 @@ public final class CheckoutLeader extends SagaLeader {
                 orchestrator,
                 shoppers,
                 calls::isLookingUp,
-                context.reactor().view().health(),
                 this::takeSpareVoids,
                 earlyCaptures);
         steps = new StepSampler(context.meters().steps(), context.reactor().loop()::nowMs);

@@ -1,6 +1,5 @@
 package pay.tessaly.engine.leader;
 
-import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
@@ -43,7 +42,6 @@ final class TimedReleases {
                 && leader.holdsLease()
                 && !isStandingBy()
                 && LostCommits.refusalIfPossible(leader) == null
-                && !reactor.view().health().fails(HealthReport.TIME_CHECK)
                 && pace.takeStep();
         if (stepping) {
             leader.propose(new LedgerCommand.ReleaseDue(LEGS_A_STEP));

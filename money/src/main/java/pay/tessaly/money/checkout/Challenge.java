@@ -16,8 +16,7 @@ public record Challenge(String operation, String url, long expiresAtMs, long due
     public static final long LOOK_EVERY_MS = 30_000;
 
     /**
-     * How long before the deadline it is read too. An adapter may not say when a shopper passed, and none says when one failed, so
-     * only a read before the deadline shows that it was in time. The first is for a queue that makes the second late.
+     * How long before the deadline levels V0_4 to V0_6 read it too, since their adapters needn't date a pass. Their logs are replayed so.
      */
     private static final long[] LAST_LOOKS_MS = {5000, 1000};
 
@@ -27,7 +26,7 @@ public record Challenge(String operation, String url, long expiresAtMs, long due
 
     Challenge lookedAt(Context context) {
         long nextMs = Math.min(expiresAtMs, context.nowMs() + LOOK_EVERY_MS);
-        if (context.level().atLeast(FeatureLevel.V0_4)) {
+        if (context.level().atLeast(FeatureLevel.V0_4) && !context.level().atLeast(FeatureLevel.V0_7)) {
             for (long beforeMs : LAST_LOOKS_MS) {
                 if (expiresAtMs - beforeMs > context.nowMs()) {
                     nextMs = Math.min(nextMs, expiresAtMs - beforeMs);

@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -53,7 +54,8 @@ public final class Challenges {
 
     /**
      * Only the gateway's word on this very operation counts. A proof that its key made nothing is out of date. A pass that
-     * is reported after the deadline may have been made before it, so that is left to the leader's last read.
+     * is reported after the deadline may have been made before it, so that is left to the leader's last read. A decline has no
+     * time, and may be as old as the read before that one, so since V0_7 it counts until the wait is given up.
      */
     Reply end(String id, Outcome outcome, Context context) {
         Checkout waiting = outcome.ref().kind() == OperationRef.Kind.AUTHORIZATION ? shard.findIdle(id) : null;
@@ -62,7 +64,9 @@ public final class Challenges {
                 && challenge != null
                 && outcome.operation().equals(challenge.operation())
                 && outcome.ref().equals(authorizationOf(waiting))) {
-            if (!challenge.hasExpired(context.nowMs())) {
+            boolean isDecline = outcome.result() == Outcome.Result.DECLINED
+                    && context.level().atLeast(FeatureLevel.V0_7);
+            if (isDecline || !challenge.hasExpired(context.nowMs())) {
                 waiting.endWait(outcome, context);
             } else if (outcome.result() == Outcome.Result.SUCCEEDED) {
                 return Verdict.OK;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.http.Headers;
@@ -17,29 +18,37 @@ import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 
 class UnwitnessedTimeTest {
-    private static final long WEEK_MS = 7 * 86_400_000L;
+    private static final long AHEAD_MS = 2 * 86_400_000L;
+
+    /** No HTTP date is before 1601, so such a one counts as none. */
+    private static final long UNREADABLE_DATE_MS = -100_000 * AHEAD_MS;
 
     private final Timeline time = new Timeline(1, null);
     private final World world =
             new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1));
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void clocksThatAllStartAWeekAheadLeadNoShardUntilAnOperatorAgrees(boolean isOneFolderEmpty) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void clocksThatAllStartTwoDaysAheadLeadNoShardUntilAnOperatorAgrees(
+            boolean isOneFolderEmpty, boolean isAnswerUndated) {
         world.found();
         time.passMs(3000);
         world.machines().forEach(Machine::kill);
         if (isOneFolderEmpty) {
             world.machine("n2").wipe();
         }
-        world.gateway().intercept(_ -> Response.NO_ANSWER);
-        world.machines().forEach(machine -> machine.setWallErrorMs(WEEK_MS));
+        if (isAnswerUndated) {
+            world.gateway().setDateErrorMs(UNREADABLE_DATE_MS);
+        } else {
+            world.gateway().intercept(_ -> Response.NO_ANSWER);
+        }
+        world.machines().forEach(machine -> machine.setWallErrorMs(AHEAD_MS));
         world.machines().forEach(Machine::start);
 
         assertThat(time.passUntil(this::isLed, 90_000)).isFalse();
         assertThat(world.machine("n0").node().whyNotReady()).contains("confirm-time");
 
-        Instant now = Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + WEEK_MS);
+        Instant now = Instant.ofEpochMilli(Timeline.EPOCH_MS + time.nowMs() + AHEAD_MS);
         world.client().await("PUT", "/v1/cluster/time", "{\"now\":\"" + now + "\"}");
         assertThat(time.passUntil(this::isLed, 5000)).isTrue();
     }

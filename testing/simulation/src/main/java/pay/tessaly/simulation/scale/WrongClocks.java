@@ -27,6 +27,7 @@ public final class WrongClocks implements Scenario {
         MINORITY,
         MINORITY_BESIDE_FROZEN_NODES,
         MINORITY_STARTS_FIRST,
+        MINORITY_STARTS_ALONE,
         SHORT_JUMP,
         LONG_JUMP,
         COLD_START,
@@ -52,8 +53,11 @@ public final class WrongClocks implements Scenario {
         Collections.shuffle(machines, time.random());
         Story story = time.any(List.of(Story.values()));
         boolean isLarge = story == Story.LONG_JUMP || story == Story.COLD_START;
-        errorMs =
-                time.between(isLarge ? 2 * TimeWitnesses.LARGE_STEP_MS : 10_000, YEAR_MS) * (time.chance(0.7) ? 1 : -1);
+        // An error of a few minutes fits the nodes' last run.
+        errorMs = story == Story.MINORITY_STARTS_ALONE
+                ? time.between(10_000, TimeWitnesses.LARGE_STEP_MS - 60_000)
+                : time.between(isLarge ? 2 * TimeWitnesses.LARGE_STEP_MS : 10_000, YEAR_MS)
+                        * (time.chance(0.7) ? 1 : -1);
         time.count("story: " + story, 1);
         int minority = machines.size() / 2;
         int wrong = story == Story.SHORT_JUMP || story == Story.CORRECTION || isLarge
@@ -80,6 +84,7 @@ public final class WrongClocks implements Scenario {
         switch (story) {
             case MINORITY_BESIDE_FROZEN_NODES -> freeze(right.subList(1, right.size()));
             case MINORITY_STARTS_FIRST -> startLate(right);
+            case MINORITY_STARTS_ALONE -> startAlone(right);
             case SHORT_JUMP -> time.passMs(time.between(1000, ClusterClock.LASTING_MS - 5000));
             case COLD_START -> startLate(List.of());
             default -> time.passMs(ClusterClock.LASTING_MS + 5000);
@@ -104,6 +109,17 @@ public final class WrongClocks implements Scenario {
         time.passMs(ClusterClock.LASTING_MS + 8000);
         cures.forEach(Runnable::run);
         time.passMs(3000);
+    }
+
+    private void startAlone(List<Machine> absent) {
+        machines.forEach(Machine::kill);
+        List<Machine> alone =
+                machines.stream().filter(machine -> !absent.contains(machine)).toList();
+        alone.forEach(Machine::start);
+        time.passMs(ClusterClock.MAX_UNDECIDED_MS + 15_000);
+        alone.stream().filter(machine -> machine.node().clock().isChecked()).forEach(machine -> expectTime(machine, 0));
+        absent.forEach(Machine::start);
+        time.passMs(8000);
     }
 
     private void startLate(List<Machine> late) {

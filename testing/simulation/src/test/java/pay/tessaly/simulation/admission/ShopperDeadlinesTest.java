@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.admission;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
@@ -13,14 +12,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /** A shopper's checkout ends rightly and within the minute, however busy the gateway or slow the commits. */
 class ShopperDeadlinesTest extends ShopWorld {
@@ -278,72 +274,53 @@ class ShopperDeadlinesTest extends ShopWorld {
     }
 
     private String endingAfter(String button, long beforeDeadlineMs) {
-        return endingAfter(button, beforeDeadlineMs, 0);
-    }
-
-    /** @param slowMs how long the reads of a pass take */
-    private String endingAfter(String button, long beforeDeadlineMs, long slowMs) {
-        List<Request> requests = new ArrayList<>();
-        world.gateway().onCall((_, request) -> requests.add(request));
         Reply waiting = challenge("order", 20);
         long expiresMs = Instant.parse(waiting.body().at("/action/expires_at").asString())
                 .toEpochMilli();
         time.passMs(expiresMs - beforeDeadlineMs - Timeline.EPOCH_MS - time.nowMs());
         press(waiting, button);
-        if (button.equals("pass")) {
-            world.gateway().delayIntercepted(slowMs);
-            hidePassedAt(
-                    requests.stream()
-                            .filter(each -> each.method().equals("POST"))
-                            .findFirst()
-                            .orElseThrow(),
-                    waiting);
-        }
+        time.passMs(beforeDeadlineMs + 3000);
+        world.gateway().intercept(_ -> null);
         time.passMs(10_000);
         return ending("order");
     }
 
-    private void hidePassedAt(Request authorization, Reply waiting) {
-        String id = waiting.body().at("/action/url").asString().replaceFirst(".*/", "");
-        String passed = ((ObjectNode) new JsonMapper().readTree(authorization.body()))
-                .put("id", id)
-                .put("type", "authorization")
-                .put("status", "succeeded")
-                .toString();
+    private void loseReads() {
         world.gateway()
-                .intercept(request -> request.target().equals("/v1/operations/" + id)
-                        ? new Response(200, Headers.JSON, passed.getBytes(UTF_8))
-                        : null);
-    }
-
-    @Test
-    void anUnreportedPassCountsAtAnAdapterThatDoesNotDateIt() {
-        assertThat(endingAfter("pass", 1500)).isEqualTo("completed");
-    }
-
-    @Test
-    void anUnreportedFailureBeforeTheDeadlineIsADecline() {
-        assertThat(endingAfter("fail", 1500)).isEqualTo("compensated authorization_declined");
+                .intercept(request -> request.target().startsWith("/v1/operations/") ? Response.NO_ANSWER : null);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {900, 150, 1})
-    void anUnreportedAndUndatedPassCountsInTheLastSecond(long beforeDeadlineMs) {
+    @ValueSource(longs = {15_000, 1500, 1})
+    void anUnreportedFailureBeforeTheDeadlineIsADecline(long beforeDeadlineMs) {
+        assertThat(endingAfter("fail", beforeDeadlineMs)).isEqualTo("compensated authorization_declined");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1500, 900, 150, 1})
+    void anUnreportedPassCountsThoughTheGatewayCannotBeReadAtTheDeadline(long beforeDeadlineMs) {
+        loseReads();
+
         assertThat(endingAfter("pass", beforeDeadlineMs)).isEqualTo("completed");
     }
 
     @Test
-    void anUndatedPassThatIsOverASecondLateIsNeverCharged() {
-        world.gateway()
-                .intercept(request -> request.target().startsWith("/v1/operations/") ? Response.NO_ANSWER : null);
+    void aLatePassIsNeverCharged() {
+        loseReads();
 
-        assertThat(endingAfter("pass", -1100)).isEqualTo("compensated timed_out");
+        assertThat(endingAfter("pass", -100)).isEqualTo("compensated timed_out");
     }
 
-    /** It looks just like that one. */
     @Test
-    @ExpectedToFail(value = "timely-3ds-pass-is-timed-out", withExceptions = AssertionError.class)
-    void anUndatedPassCountsThoughTheGatewayCannotBeReadAtTheDeadline() {
-        assertThat(endingAfter("pass", 150, 3000)).isEqualTo("completed");
+    void aShortChallengeIsReadOnlyAtItsDeadline() {
+        List<Request> requests = new ArrayList<>();
+        challenge("order", 20);
+        world.gateway().onCall((_, request) -> requests.add(request));
+        time.passMs(30_000);
+
+        assertThat(ending("order")).isEqualTo("compensated timed_out");
+        assertThat(requests)
+                .filteredOn(each -> each.target().startsWith("/v1/operations/"))
+                .hasSize(1);
     }
 }
