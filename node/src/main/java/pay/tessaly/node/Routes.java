@@ -40,6 +40,7 @@ import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.api.payments.SearchRoutes;
 import pay.tessaly.api.reconcile.AllocationRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
+import pay.tessaly.api.reconcile.FeedRowsRoute;
 import pay.tessaly.api.reconcile.LateFactRoute;
 import pay.tessaly.api.reconcile.StatusRoute;
 import pay.tessaly.cluster.Node;
@@ -88,6 +89,7 @@ final class Routes {
         routes.addAll(new NodeRoutes(node, meters).routes());
         routes.addAll(new ClusterRoutes(node, gateways.links()).routes());
         routes.addAll(ConsoleRoutes.of(node, overviews, sandbox));
+        routes.add(new FeedRowsRoute(gateways.links()).route());
         routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
         routes.addAll(BreakRoutes.ALL);
         routes.addAll(AllocationRoutes.ALL);

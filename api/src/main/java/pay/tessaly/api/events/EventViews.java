@@ -140,7 +140,7 @@ public final class EventViews {
                 yield new Event.View(
                         found.isOpen() ? "break.opened" : "break.resolved",
                         found.id() + ' ' + found.foundAtMs() + ' ' + found.version(),
-                        found.isOpen() ? found.foundAtMs() : found.changedAtMs(),
+                        found.changedAtMs(),
                         json -> BreakRoutes.view(found, roster, json));
             }
             case Stored.RELEASED_FUNDS, Stored.RELEASE_EVENT -> {

@@ -21,6 +21,15 @@ calls:
     description: It can be repeated. 202 means that its entries are still on their way to the ledger.
     body: BreakResolution
     answers: {200: Break, 202: Break}
+  GET /v1/reconciliation/rows:
+    operationId: listSettlementRows
+    summary: The dates of a gateway's settlement rows
+    description: Each page is read from the gateway. `tpay reconcile` cuts a period by these dates.
+    parameters:
+      - {name: gateway, in: query, required: true, schema: {type: string}}
+      - {name: after, in: query, description: "The last page's `next`.", schema: {type: string}}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 100}}
+    answers: {200: SettlementRowPage}
   GET /v1/late-facts:
     operationId: listLateFacts
     summary: What the gateway did by itself, such as chargebacks, returned payouts and fees
@@ -47,6 +56,22 @@ schemas:
       lag_ms: {$ref: Count}
       currencies: {type: array, items: {$ref: ReconciledTotals}}
       feeds: {type: array, items: {$ref: SettlementFeed}}
+  SettlementRowPage:
+    type: object
+    required: [rows, next, more]
+    properties:
+      rows: {type: array, items: {$ref: SettlementRow}}
+      next: {type: string}
+      more: {type: boolean, description: False once a page is empty.}
+  SettlementRow:
+    type: object
+    required: [seq, id, type, reference]
+    properties:
+      seq: {$ref: Count}
+      id: {type: string}
+      type: {type: string, examples: [capture, refund, payout, chargeback, fee, unknown]}
+      reference: {type: string}
+      created_at: {type: string, format: date-time, description: Absent if the feed gives no time that can be read.}
   ReconciliationObjection:
     type: object
     required: [cause]

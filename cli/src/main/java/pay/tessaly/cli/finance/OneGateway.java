@@ -107,6 +107,10 @@ final class OneGateway {
                         <= 0;
     }
 
+    boolean includes(String gateway) {
+        return name.isEmpty() || name.equals(gateway);
+    }
+
     boolean has(JsonNode item) {
         if (name.isEmpty()) {
             return true;

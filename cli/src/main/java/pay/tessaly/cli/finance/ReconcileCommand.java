@@ -63,14 +63,14 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
             names = "--from",
             paramLabel = "TIME",
             converter = Time.class,
-            description = "The file needn't have what was posted before this UTC date or time.")
+            description = "The file needn't have the rows that the gateway dates before this UTC date or time.")
     private Instant from = Instant.MIN;
 
     @Option(
             names = "--before",
             paramLabel = "TIME",
             converter = Time.class,
-            description = "Nor what was posted on this date, at this time, or later.")
+            description = "Nor those of this date, this time, or later.")
     private Instant before = Instant.MAX;
 
     @Option(
@@ -191,8 +191,13 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
     JsonNode compare(Spool spool, Remote remote) throws InterruptedException, IOException {
         Progress entries = new Progress("%,d entries read from the journal");
         Instant start = from.equals(Instant.MIN) ? null : from.minus(MARGIN);
-        RowBreaks breaks = new RowBreaks(from, before, spool::mayBeInFile);
         OneGateway own = OneGateway.named(gateway, remote);
+        FeedDates feeds = new FeedDates(remote);
+        if (start != null || !before.equals(Instant.MAX)) {
+            feeds.add(own::includes);
+        }
+        feeds.forEach(this::isInPeriod, spool::addDue);
+        RowBreaks breaks = new RowBreaks(from, before, spool::mayBeInFile);
         forEachBreak(remote, own.only(breaks::add));
         if (start != null) {
             new JournalShares(remote, null, start).readOn(entry -> {
@@ -229,6 +234,9 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         if (check.needsBreaks()) {
             forEachBreak(remote, own.only(check::addBreak));
         }
+        if (check.lacksUndatedRows()) {
+            feeds.forEach(createdAt -> !isInPeriod(createdAt), check::leaveToAnotherPeriod);
+        }
         own.requireAllPlaced(check.differences());
         return JsonMapper.shared()
                 .valueToTree(fields(
@@ -238,6 +246,10 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
                         check.inFlight(),
                         "differences",
                         check.differences()));
+    }
+
+    private boolean isInPeriod(Instant time) {
+        return !time.isBefore(from) && time.isBefore(before);
     }
 
     private static void forEachBreak(Remote remote, Consumer<JsonNode> each) throws InterruptedException {

@@ -1,15 +1,20 @@
 package pay.tessaly.cli.settlement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
@@ -58,6 +63,9 @@ public final class FileCheck {
         /** Whether the operation's own entry is in the period. */
         boolean isDue;
 
+        /** Whether a feed dates its row in the period, so that the file must have it. */
+        boolean isDatedInPeriod;
+
         /** Whether the period has a posting of another owner than its row's. */
         boolean hasOtherOwner;
 
@@ -66,6 +74,7 @@ public final class FileCheck {
 
         long line;
         String owner = "";
+        String postedOwner = "";
         String reference = "";
         String fileType = "";
         String ledgerType = "";
@@ -84,6 +93,10 @@ public final class FileCheck {
             return !owner.isEmpty() && !postedOwner.isEmpty() && !owner.equals(postedOwner);
         }
 
+        boolean mayBeOf(String rowsOwner) {
+            return postedOwner.isEmpty() || rowsOwner.isEmpty() || postedOwner.equals(rowsOwner);
+        }
+
         /** Takes none if the sides agree without, or else the one that makes them agree, or else all. */
         void takeOutside() {
             Map<String, Long> lacking = new TreeMap<>(inFile);
@@ -100,7 +113,8 @@ public final class FileCheck {
         }
 
         boolean differ() {
-            return !inFile.equals(inLedger) || isRetyped();
+            // A dispute and its win may share an id, and their postings then cancel out.
+            return !inFile.equals(inLedger) || isRetyped() || (isDatedInPeriod && !postedOwner.isEmpty());
         }
 
         boolean isRetyped() {
@@ -115,6 +129,12 @@ public final class FileCheck {
     /** The failures' rows that no late fact or break has agreed with. A file needn't have such rows, so they are in no total. */
     private final Map<String, List<SettlementFile.Row>> failures = new LinkedHashMap<>();
 
+    /** The rows that a feed dates in the period and the file lacks, among the operations that are being compared. */
+    private final Set<FeedRow> lacking = new HashSet<>();
+
+    /** By operation, those whose rows are lacking and aren't dated in the period. It is made once all else is done. */
+    private Map<String, List<String>> undatedKeys = Map.of();
+
     private int inFlight;
 
     public void addRow(SettlementFile.Row row) {
@@ -123,7 +143,7 @@ public final class FileCheck {
             return;
         }
         Sides first = byOperation.get(row.id());
-        String owner = ownerOf(row);
+        String owner = ownerOf(row.type(), row.reference());
         if (first != null && !first.isShared) {
             first.isShared = !first.owner.equals(owner);
         }
@@ -137,8 +157,14 @@ public final class FileCheck {
     }
 
     /** A break's postings, and its row unless the file lacks that. They count for nothing else that has their id. */
-    void addApart(String operation, String breakId, SettlementFile.@Nullable Row row, List<ClearingPosting> postings) {
+    void addApart(
+            String operation,
+            String breakId,
+            SettlementFile.@Nullable Row row,
+            List<ClearingPosting> postings,
+            boolean isDatedInPeriod) {
         Sides sides = new Sides(operation);
+        sides.isDatedInPeriod = isDatedInPeriod;
         postings.forEach(each -> add(sides.inLedger, each.currency(), each.net()));
         if (row != null) {
             add(sides.inFile, row.currency(), row.net());
@@ -150,9 +176,9 @@ public final class FileCheck {
         byOperation.put(operation + "\n\n" + breakId, sides);
     }
 
-    private static String ownerOf(SettlementFile.Row row) {
-        String standIn = ClearingPosting.standIn(row.type());
-        Matcher own = OWN_REFERENCE.matcher(row.reference());
+    static String ownerOf(String type, String reference) {
+        String standIn = ClearingPosting.standIn(type);
+        Matcher own = OWN_REFERENCE.matcher(reference);
         return standIn.isEmpty() && own.matches() ? own.group(2) : standIn;
     }
 
@@ -164,19 +190,31 @@ public final class FileCheck {
         return isOthers ? own : operation;
     }
 
+    /** A row that its feed dates in the period. Call it after its operation's last row in the file, and before its postings. */
+    void addDue(FeedRow row) {
+        Sides known = byOperation.get(keyOf(row.operation(), row.owner()));
+        if (known == null || known.isOthers(row.owner())) {
+            lacking.add(row);
+        }
+    }
+
     /** Call it after its operation's last row. */
     public void addPosting(ClearingPosting posting) {
         Sides known = byOperation.get(keyOf(posting.operation(), posting.owner()));
-        if (!posting.due() && (known == null || known.isOthers(posting.owner()))) {
+        boolean isLacking = lacking.contains(new FeedRow(posting.operation(), posting.owner()));
+        boolean isDue = posting.due() || isLacking;
+        if (!isDue && (known == null || known.isOthers(posting.owner()))) {
             return;
         }
         Sides sides = sidesOf(posting.operation(), posting.owner());
-        if (!posting.due() && posting.isStandalone()) {
+        sides.isDatedInPeriod |= isLacking;
+        sides.postedOwner = posting.owner();
+        if (!isDue && posting.isStandalone()) {
             sides.outside =
                     Stream.concat(sides.outside.stream(), Stream.of(posting)).toList();
         } else {
             sides.hasOtherOwner |= sides.isOthers(posting.owner());
-            sides.isDue |= posting.due() && !posting.type().isEmpty();
+            sides.isDue |= isDue && !posting.type().isEmpty();
             sides.ledgerType = posting.type().isEmpty() ? sides.ledgerType : posting.type();
             add(sides.inLedger, posting.currency(), posting.net());
         }
@@ -192,6 +230,7 @@ public final class FileCheck {
 
     /** Keeps only their totals. Call it when each operation so far has all its rows, and its postings up to now. */
     void forgetThoseThatAgree() {
+        lacking.clear();
         for (Iterator<Sides> each = byOperation.values().iterator(); each.hasNext(); ) {
             Sides sides = each.next();
             if (!sides.inFile.isEmpty() && !sides.differ()) {
@@ -316,6 +355,23 @@ public final class FileCheck {
     public void excuse(String key) {
         failures.remove(requireNonNull(byOperation.remove(key)).operation);
         inFlight++;
+    }
+
+    /** Whether the file lacks a row for something that was posted in the period, and that no feed dates in it. */
+    public boolean lacksUndatedRows() {
+        undatedKeys = byOperation.entrySet().stream()
+                .filter(each -> each.getValue().rows == 0
+                        && !each.getValue().isDatedInPeriod
+                        && each.getValue().differ())
+                .collect(groupingBy(each -> each.getValue().operation, mapping(Map.Entry::getKey, toList())));
+        return !undatedKeys.isEmpty();
+    }
+
+    /** Leaves one of those out if this is its row, which its feed dates outside the period. */
+    public void leaveToAnotherPeriod(FeedRow row) {
+        for (String key : undatedKeys.getOrDefault(row.operation(), List.of())) {
+            byOperation.computeIfPresent(key, (_, sides) -> sides.mayBeOf(row.owner()) ? null : sides);
+        }
     }
 
     public int inFlight() {

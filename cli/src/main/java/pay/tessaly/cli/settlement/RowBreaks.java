@@ -64,8 +64,13 @@ public final class RowBreaks {
         }
     }
 
-    /** All that has one id. The postings are those of none of its breaks. */
-    private record Operation(List<Found> breaks, List<Row> rows, List<ClearingPosting> postings) {
+    /**
+     * All that has one id. The postings are those of none of its breaks.
+     *
+     * @param dueRows those that a feed dates in the period
+     */
+    private record Operation(
+            List<Found> breaks, List<Row> rows, List<ClearingPosting> postings, List<FeedRow> dueRows) {
         /** A break of another period leaves the operation its own row. */
         boolean canSpare(Row row) {
             return !SettlementFile.isKnown(row.type())
@@ -139,7 +144,9 @@ public final class RowBreaks {
         byId.put(id, found);
         byOperation
                 .computeIfAbsent(
-                        operation, _ -> new Operation(new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(0)))
+                        operation,
+                        _ -> new Operation(
+                                new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(0), new ArrayList<>(1)))
                 .breaks
                 .add(found);
     }
@@ -166,6 +173,11 @@ public final class RowBreaks {
         return operation != null && operation.rows.add(row);
     }
 
+    boolean holds(FeedRow row) {
+        Operation operation = byOperation.get(row.operation());
+        return operation != null && operation.dueRows.add(row);
+    }
+
     boolean holds(ClearingPosting posting) {
         Operation operation = byOperation.get(posting.operation());
         return operation != null && operation.postings.add(posting);
@@ -176,13 +188,24 @@ public final class RowBreaks {
         byOperation.forEach((id, operation) -> {
             operation.breaks.sort(Comparator.comparing((Found found) -> !found.due)
                     .thenComparing(found -> operation.rows.stream().noneMatch(found::hasAmountOf)));
+            // Rows with one id can't be told apart by their dates, so they are counted. An operation's own row is its
+            // first.
+            int lacking = operation.dueRows.size() - operation.rows.size();
+            boolean lacksOwn = lacking > 0
+                    && operation.rows.isEmpty()
+                    && operation.postings.stream().anyMatch(ClearingPosting::due);
+            lacking -= lacksOwn ? 1 : 0;
             for (Found found : operation.breaks) {
                 Optional<Row> row = operation.takeRowOf(found).map(found::directed);
-                if (found.due || row.isPresent()) {
-                    check.addApart(id, found.id, row.orElse(null), found.postings);
+                boolean isLacking = row.isEmpty() && lacking-- > 0;
+                if (found.due || isLacking || row.isPresent()) {
+                    check.addApart(id, found.id, row.orElse(null), found.postings, isLacking);
                 }
             }
             operation.rows.forEach(check::addRow);
+            if (lacksOwn || lacking > 0) {
+                operation.dueRows.forEach(check::addDue);
+            }
             operation.postings.forEach(check::addPosting);
         });
         byOperation.clear();

@@ -66,7 +66,7 @@ public final class SettlementFile {
         return SIGNS.containsKey(type);
     }
 
-    static boolean isFailure(String type) {
+    public static boolean isFailure(String type) {
         return type.endsWith("_failure") && isKnown(type);
     }
 

@@ -30,6 +30,12 @@ public final class Spool implements Closeable {
     private static final int BUFFER_BYTES = 32 << 10;
     private static final int END = -1;
 
+    private enum Item {
+        ROW,
+        DUE_ROW,
+        POSTING
+    }
+
     /** 16 MB, which lets few other operations pass for those of a file of 10 million rows. */
     private static final int FILTER_BITS = 1 << 27;
 
@@ -54,14 +60,22 @@ public final class Spool implements Closeable {
 
     public void add(SettlementFile.Row row) {
         inFile.set(HashRange.of(row.id(), FILTER_BITS));
-        item.clear().flag(true).number(row.line()).text(row.id()).text(row.type());
+        item.clear().choice(Item.ROW).number(row.line()).text(row.id()).text(row.type());
         append(row.id(), item.text(row.reference()).text(row.currency()).number(row.net()));
+    }
+
+    /** For a row that its feed dates in the period. Call it after the file's last row, and before any posting. */
+    public void addDue(FeedRow row) {
+        inFile.set(HashRange.of(row.operation(), FILTER_BITS));
+        append(
+                row.operation(),
+                item.clear().choice(Item.DUE_ROW).text(row.operation()).text(row.owner()));
     }
 
     /** Call it after the last row. */
     public void add(ClearingPosting posting) {
         item.clear()
-                .flag(false)
+                .choice(Item.POSTING)
                 .text(posting.operation())
                 .text(posting.owner())
                 .text(posting.type())
@@ -76,6 +90,7 @@ public final class Spool implements Closeable {
         }
     }
 
+    /** Whether the file may have it, or ought to. */
     public boolean mayBeInFile(String operation) {
         return inFile.get(HashRange.of(operation, FILTER_BITS));
     }
@@ -107,15 +122,24 @@ public final class Spool implements Closeable {
     }
 
     private static void load(Decoder in, FileCheck check, RowBreaks breaks) {
-        if (in.flag()) {
-            var row = new SettlementFile.Row(in.number(), in.text(), in.text(), in.text(), in.text(), in.number());
-            if (!breaks.holds(row)) {
-                check.addRow(row);
+        switch (in.choice(List.of(Item.values()))) {
+            case ROW -> {
+                var row = new SettlementFile.Row(in.number(), in.text(), in.text(), in.text(), in.text(), in.number());
+                if (!breaks.holds(row)) {
+                    check.addRow(row);
+                }
             }
-        } else {
-            var posting = new ClearingPosting(in.text(), in.text(), in.text(), in.text(), in.number(), in.flag());
-            if (!breaks.holds(posting)) {
-                check.addPosting(posting);
+            case DUE_ROW -> {
+                var row = new FeedRow(in.text(), in.text());
+                if (!breaks.holds(row)) {
+                    check.addDue(row);
+                }
+            }
+            case POSTING -> {
+                var posting = new ClearingPosting(in.text(), in.text(), in.text(), in.text(), in.number(), in.flag());
+                if (!breaks.holds(posting)) {
+                    check.addPosting(posting);
+                }
             }
         }
     }

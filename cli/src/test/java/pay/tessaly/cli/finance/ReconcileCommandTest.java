@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +35,9 @@ class ReconcileCommandTest {
             throws IOException, InterruptedException {
         Path file = Files.writeString(folder.resolve("march.csv"), "id,type,currency,amount\nop_1,capture,USD,100\n");
         try (StubNode node = new StubNode(exchange -> StubNode.answer(
-                        exchange, 200, page(exchange.getRequestURI().getQuery(), olderOperation)));
+                        exchange,
+                        200,
+                        page(String.valueOf(exchange.getRequestURI().getQuery()), olderOperation)));
                 Spool spool = new Spool(0)) {
             SettlementFile.read(file, Amounts.UNSTATED, spool::add);
             ReconcileCommand command = CommandLine.populateCommand(new ReconcileCommand(), "--from", "2027-03-01");
@@ -111,7 +115,7 @@ class ReconcileCommandTest {
                 {"id": "b1-1", "cause": "%s", "type": "%s", "detail": "%s", "found_at": "%sT12:00:00Z", "gateway_operation": "op", %s
                  "gateway": {"currency": "USD", "amount": 100}}""".formatted(cause, type, detail, foundOn, type.equals("unknown") ? "\"direction\": \"out\"," : "");
         try (StubNode node = new StubNode(exchange -> {
-                    String query = exchange.getRequestURI().getQuery();
+                    String query = String.valueOf(exchange.getRequestURI().getQuery());
                     boolean hasEntry = List.of(query.split("&", -1)).contains("part=0")
                             && !query.contains("to=")
                             && !query.contains("after=end");
@@ -125,6 +129,60 @@ class ReconcileCommandTest {
             assertThat(command.compare(spool, new Remote(new Connection(List.of(node.url()), "key", Retries.DEFAULT)))
                             .path("differences"))
                     .hasSize(differences);
+        }
+    }
+
+    /** The file of March is empty. Without a row in the feed, or a lasting date for it, the ledger's date counts. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # the entry, its day, the row's day, the differences
+            sale,            2027-03-01, 2027-02-28, 0
+            sale,            2027-03-20, 2027-01-05, 0
+            sale,            2027-03-31, 2027-04-01, 0
+            sale,            2027-04-01, 2027-03-31, 1
+            sale,            2027-01-05, 2027-03-01, 1
+            sale,            2027-03-01, 2027-03-01, 1
+            sale,            2027-03-01, none,       1
+            sale,            2027-03-01, changing,   1
+            gateway_fee,     2027-03-01, 2027-02-28, 0
+            gateway_fee,     2027-04-01, 2027-03-31, 1
+            break_shortfall, 2027-03-01, 2027-02-28, 0
+            break_shortfall, 2027-04-01, 2027-03-31, 1
+            break_shortfall, 2027-03-01, 2027-03-01, 1
+            """)
+    void thePeriodIsCutByTheFeedsDates(String kind, String postedOn, String rowsDay, int differences)
+            throws IOException, InterruptedException {
+        boolean isBreak = kind.startsWith("break");
+        String owner = isBreak ? "\"break\": \"b1-1\", " : kind.equals("sale") ? "\"checkout\": \"order\", " : "";
+        String entry =
+                SALE.replace("\"kind\": \"sale", owner + "\"kind\": \"" + kind).formatted("op", postedOn);
+        String found = !isBreak ? "" : """
+                {"id": "b1-1", "cause": "missing_in_ledger", "type": "capture", "found_at": "%sT12:00:00Z", "gateway_operation": "op",
+                 "gateway": {"currency": "USD", "amount": 100}}""".formatted(postedOn);
+        AtomicInteger year = new AtomicInteger(2030);
+        try (StubNode node = new StubNode(exchange -> {
+                    List<String> query = List.of(
+                            String.valueOf(exchange.getRequestURI().getQuery()).split("&", -1));
+                    boolean isEarlyPart = query.stream().anyMatch(each -> each.startsWith("to="));
+                    boolean hasEntry = query.contains("part=0")
+                            && !query.contains("after=end")
+                            && isEarlyPart == postedOn.startsWith("2027-01");
+                    String row = """
+                            {"id": "op", "type": "%s", "reference": "t:c:order:s:1", "created_at": "%sT12:00:00Z"}""".formatted(
+                                    kind.equals("gateway_fee") ? "fee" : "capture",
+                                    rowsDay.replace("changing", year.incrementAndGet() + "-01-01"));
+                    StubNode.answer(exchange, 200, """
+                            {"feeds": [{"gateway": "a"}], "rows": [%s], "entries": [%s], "breaks": [%s], "next": "end", "more": false}""".formatted(
+                                    rowsDay.equals("none") ? "" : row, hasEntry ? entry : "", found));
+                });
+                Spool spool = new Spool(0)) {
+            ReconcileCommand command = CommandLine.populateCommand(
+                    new ReconcileCommand(), "--from", "2027-03-01", "--before", "2027-04-01");
+
+            assertThat(command.compare(spool, new Remote(new Connection(List.of(node.url()), "key", Retries.DEFAULT)))
+                            .path("differences")
+                            .findValuesAsString("cause"))
+                    .isEqualTo(Collections.nCopies(differences, "missing_at_gateway"));
         }
     }
 

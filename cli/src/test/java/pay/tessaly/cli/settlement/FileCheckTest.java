@@ -8,7 +8,6 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -240,15 +239,6 @@ class FileCheckTest {
         assertThat(check.totals())
                 .containsExactly(new FileCheck.Total(
                         "USD", BigInteger.valueOf(5L * operations - 1), BigInteger.valueOf(5L * operations)));
-    }
-
-    /** The gateway dated it a second before the period, and so left it out of the period's file. */
-    @Test
-    @ExpectedToFail(value = "month-edge-shows-as-missing", withExceptions = AssertionError.class)
-    void aSaleThatIsPostedAsThePeriodBeginsIsNotMissing() {
-        entry("sale", 5, "c", Instant.parse("2027-01-01T00:00:00Z"));
-
-        assertThat(causes()).isEmpty();
     }
 
     private void row(String type, long net) {

@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.engine.gateway.Settlements.Row;
 
 /**
  * One read of the feed, which may take several requests. It never guesses where a row ends, or where the feed does.
@@ -24,7 +23,7 @@ import pay.tessaly.engine.gateway.Settlements.Row;
  *   <li>A short page may be the gateway's cap. It ends the feed only if it is empty, or the gateway has served a longer one.
  * </ul>
  */
-final class FeedRead {
+final class FeedRead<T> {
     /** A read that has needed so many requests hands over what it has, unless it is a short one. */
     private static final int MANY_REQUESTS = 32;
 
@@ -37,6 +36,11 @@ final class FeedRead {
 
         /** Notes that a page had this many rows, and returns whether one has had more. */
         boolean hasServedMoreThan(int rows);
+    }
+
+    interface RowMaker<T> {
+        /** @param columns how many cells the header has */
+        T make(long seq, Cells cells, int columns);
     }
 
     /** @param csv kept only if one row was asked for */
@@ -53,9 +57,10 @@ final class FeedRead {
     }
 
     private final Source source;
+    private final RowMaker<T> maker;
     private final long afterSeq;
     private final int limit;
-    private final Consumer<Iterator<Row>> then;
+    private final Consumer<Iterator<T>> then;
     private final Consumer<String> failed;
 
     /** Stretches of pages, none empty. They may wait long for their reader, so no record is an object until then. */
@@ -68,8 +73,15 @@ final class FeedRead {
     /** It starts again at 1 after a spoiled page, and doubles, so that many bad rows don't each cost a full page. */
     private long pageRows;
 
-    FeedRead(Source source, long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
+    FeedRead(
+            Source source,
+            RowMaker<T> maker,
+            long afterSeq,
+            int limit,
+            Consumer<Iterator<T>> then,
+            Consumer<String> failed) {
         this.source = source;
+        this.maker = maker;
         this.afterSeq = afterSeq;
         this.limit = limit;
         this.then = then;
@@ -261,7 +273,7 @@ final class FeedRead {
             }
 
             @Override
-            public Row next() {
+            public T next() {
                 if (!hasNext()) {
                     throw new NoSuchElementException();
                 }
@@ -270,7 +282,7 @@ final class FeedRead {
                     sure.remove();
                 }
                 taken++;
-                return FeedRows.row(afterSeq + taken, cells, columns);
+                return maker.make(afterSeq + taken, cells, columns);
             }
         });
     }

@@ -63,7 +63,12 @@ public final class HttpSettlements implements Settlements {
 
     @Override
     public void read(long afterSeq, int limit, Consumer<Iterator<Row>> then, Consumer<String> failed) {
-        new FeedRead(pages, afterSeq, limit, then, failed).readOn();
+        new FeedRead<>(pages, FeedRows::row, afterSeq, limit, then, failed).readOn();
+    }
+
+    /** Like {@link #read}, and slower. */
+    public void readDated(long afterSeq, int limit, Consumer<Iterator<DatedRow>> then, Consumer<String> failed) {
+        new FeedRead<>(pages, DatedRow::of, afterSeq, limit, then, failed).readOn();
     }
 
     @Override

@@ -3,6 +3,7 @@ package pay.tessaly.simulation.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +35,40 @@ class BreakResolutionTest {
         serveOnly("1,op,bank_transfer,,,IDR,-2000000000000\n");
 
         assertThat(clearing("IDR")).isEqualTo(2_000_000_000_000L);
+    }
+
+    @Test
+    void eachEventOfABreakHasItsOwnTime() {
+        world.client().await("PUT", "/v1/checkouts/c?wait=5", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1000}]}""");
+        world.client().await("PUT", "/v1/checkouts/c/refunds/r?wait=5", "{\"seller\": \"a\", \"amount\": 1000}");
+        StringBuilder feed = new StringBuilder(world.gateway().settlements());
+        String[] capture = feed.toString().lines().toList().get(1).split(",", -1);
+        world.gateway().intercept(request -> FeedPages.of(feed.toString(), request));
+        Runnable chargeBack = () -> {
+            long seq = feed.toString().lines().count();
+            feed.append("%d,dispute%d,chargeback,%s,%s,USD,200,t\n".formatted(seq, seq, capture[3], capture[1]));
+            time.passMs(10_000);
+        };
+        chargeBack.run();
+        chargeBack.run();
+        assertThat(resolve(openBreak(), "'resolution': 'write_off'").isSuccess())
+                .isTrue();
+        time.passMs(3000);
+        chargeBack.run();
+
+        List<JsonNode> events = world.client()
+                .get("/v1/events?types=break.opened,break.resolved")
+                .path("events")
+                .valueStream()
+                .toList();
+        assertThat(events)
+                .map(event -> event.path("type").asString())
+                .containsExactly("break.opened", "break.opened", "break.resolved", "break.opened");
+        assertThat(events)
+                .map(event -> Instant.parse(event.path("timestamp").asString()))
+                .isSorted()
+                .doesNotHaveDuplicates();
     }
 
     @Test
