@@ -27,7 +27,7 @@ public final class GatewayTime {
     private final ClusterClock clock;
     private final List<HttpGateway.Endpoint> gateways;
     private final Request firstRow;
-    private final Request search;
+    private final Request profile;
     private int asked;
     private long nextAskMs = Long.MIN_VALUE;
 
@@ -36,7 +36,7 @@ public final class GatewayTime {
         this.clock = clock;
         this.gateways = gateways;
         firstRow = HttpSettlements.request(0, 1, key);
-        search = HttpSettlements.get("/v1/operations?reference=time", key);
+        profile = StatedProfile.request(key);
     }
 
     public void start() {
@@ -47,8 +47,8 @@ public final class GatewayTime {
         if (clock.wantsWitness() && loop.nowMs() >= nextAskMs) {
             long pauseMs = Math.min(STARTING_PAUSE_MS * (1 + asked), RUNNING_PAUSE_MS);
             nextAskMs = loop.nowMs() + (clock.isChecked() ? RUNNING_PAUSE_MS : pauseMs);
-            // The feed is often an adapter's slowest call, and may hang while the others work.
-            Request request = ++asked % 3 == 0 ? search : firstRow;
+            // Either call may hang while the other works.
+            Request request = ++asked % 3 == 0 ? firstRow : profile;
             gateways.forEach(gateway -> gateway.send(request, TIMEOUT_MS, this::hear));
         }
     }

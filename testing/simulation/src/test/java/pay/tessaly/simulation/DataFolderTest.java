@@ -11,6 +11,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -152,12 +153,12 @@ class DataFolderTest {
     }
 
     /**
-     * The gateway is a new one, and no write reaches it. No request of the open checkouts had reached the old one. At first nothing
-     * reaches it, and without its feed nobody can vouch that the folders are the newest.
+     * The gateway is a new one, and no write reaches it. No request of the open checkouts had reached the old one. At first it
+     * answers only 502, and without its feed nobody can vouch that the folders are the newest.
      */
     private static World startOn(Path release) throws IOException {
         World world = new World(new Timeline(2, null), SHAPE);
-        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        world.gateway().intercept(_ -> new Response(502, Headers.NONE, new byte[0]));
         world.time().passMs(60_000);
         StoredFiles.read(release).startOnDataFolders(world);
         for (Machine asked : world.machines()) {

@@ -361,7 +361,8 @@ class RolledBackTest {
 
     @Test
     void aNewClusterNeedsNoFeed() {
-        world.gateway().intercept(_ -> Response.NO_ANSWER);
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
         world.found();
 
         assertThat(statusesOf(world, "GET", SALE, "")).containsExactly(404);

@@ -80,7 +80,7 @@ class UnwitnessedTimeTest {
 
     /** The stop was real, and one of the gateway's calls says so, slowly. */
     @ParameterizedTest
-    @ValueSource(strings = {"/v1/settlements", "/v1/operations"})
+    @ValueSource(strings = {"/v1/settlements", "/v1/profile"})
     void aSlowGatewayIsAWitnessToo(String answered) {
         world.found();
         time.passMs(3000);

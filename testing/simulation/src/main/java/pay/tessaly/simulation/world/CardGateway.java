@@ -14,6 +14,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.engine.gateway.StatedProfile;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.gatewaysimulator.model.DumpPage;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -272,9 +273,10 @@ public final class CardGateway implements Surroundings {
         dateErrorMs = errorMs;
     }
 
-    /** Only the smallest read of the feed is asked for its date, and formatting one for each call would slow every run. */
+    /** Only the smallest read of the feed and the profile are asked for their dates, and formatting one for each call would slow every run. */
     private Response dated(Request request, Response response) {
-        if (!request.target().endsWith("&limit=1") || response.status() == 0) {
+        if (!(request.target().endsWith("&limit=1") || request.target().equals(StatedProfile.PATH))
+                || response.status() == 0) {
             return response;
         }
         List<String> fields = new ArrayList<>(List.of("date", HttpDates.format(nowUs() / 1000 + dateErrorMs)));
