@@ -444,7 +444,7 @@ drill_tiering() {
   show_tiers local 0 2000
   local whole_mb
   whole_mb=$(checkout_mb 1 history)
-  "$tpay" archive keep-local "$((whole_mb * 1000 / 40))KB" --url "$(url 1)" >/dev/null
+  "$tpay" archive keep-local "$((whole_mb * 1000 / 40))KB" --spare "${SPARE:-$folder/spare}" --url "$(url 1)" >/dev/null
   sleep 20
   "$tpay" archive keep-local all --url "$(url 1)"
   show_tiers evicted 4000 10000

@@ -1,6 +1,6 @@
 # evicted-history-has-one-copy
 
-**Found by** reading the code. **Fixed, but for the loss of a whole store when no second is named.**
+**Found by** reading the code. **Fixed.**
 
 **How it showed.** If the store lost an evicted segment, its checkouts got 503 for good, and no restore worked.
 
@@ -9,10 +9,15 @@
 **Fix.** A replica evicts a segment only once a second copy is stored, and both read back right. Reads and restores take either. Each leader lists both sets every five minutes, reads eight of each back, and writes again
 what is lost. That also makes the second copies after an upgrade, a take-over or a move of the archive. `keep-local --spare` puts them into another store, and the history then outlives the loss of the whole first one.
 
-**Not chosen.** Evicting only what a backup has: the cluster can't know that the backup still exists, and nothing could put its records back. Requiring a second store: that would stop the eviction of every cluster that has one, until its disks filled.
-So with one store, the loss of that whole store still takes the evicted checkouts with it.
+**Not chosen.** Evicting only what a backup has: the cluster can't know that the backup still exists, and nothing could put its records back.
 
-**Two attempts that failed.** A build refused `keep-local` without a second store. The regression script `split-counts-evicted-sales-twice` then couldn't run, since it evicts with one store, as the manual of 0.5 allows. Evicting nothing would fail it too.
+**The second store is required** since 0.7. In 0.6 it was optional, because requiring it stops the eviction of every cluster that has only one, and the loss of that store still took the evicted checkouts
+with it. But a disk that fills is seen coming, and costs no data. So `keep-local` gets 409 `no_spare`, an upgraded cluster and its restores evict nothing more, and both status commands exit 1 meanwhile.
+
+A second store must be another one. Addresses are compared by what they name (`StoreAddress`), and one bucket or nested folders count as one. A link or a second host name can't be seen in the text, so the
+store's test also looks for its probe in the other store. Two folders on one disk pass, since nothing shows that. Moving the archive into the second store is allowed, as that may be the only one left, and stops the eviction.
+
+**Two attempts for 0.6.** A build refused `keep-local` without a second store. The regression script `split-counts-evicted-sales-twice` then couldn't run, since it evicts with one store, as the manual of 0.5 allows. Evicting nothing would fail it too.
 
 Whatever outlives the only store must be on the nodes' disks. So a second build had one follower of each shard evict nothing. In the simulation, the store was then emptied and the archive replaced:
 
@@ -26,4 +31,4 @@ To complete it, every rebuild and move would have to bring the whole history bac
 
 **Cost.** Evicted history takes twice the room in the store, and each replica reads it back twice.
 
-**Test.** `EvictedCopiesTest`, and `TroubledStoreTest.historyThatTheStoreSpoilsIsWrittenAgain`. `EvictedCopiesTest.andWithoutOne` is expected to fail.
+**Test.** `EvictedCopiesTest`, and `TroubledStoreTest.historyThatTheStoreSpoilsIsWrittenAgain`.

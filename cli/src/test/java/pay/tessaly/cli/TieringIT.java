@@ -51,7 +51,8 @@ class TieringIT {
             cluster.complete(1, "old");
             fill(cluster);
             tpay(0, "archive", "enable", server.url("archive"));
-            tpay(0, "archive", "keep-local", "0MB");
+            assertThat(tpay(1, "archive", "keep-local", "0MB")).contains("--spare");
+            tpay(0, "archive", "keep-local", "0MB", "--spare=spare");
             for (LocalNode node : cluster.processes.nodes()) {
                 awaitHoles(node);
             }

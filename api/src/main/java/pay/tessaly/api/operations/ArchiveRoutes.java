@@ -14,6 +14,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.archive.control.ArchiveControl;
 import pay.tessaly.cluster.archive.control.ArchiveStatus;
 import pay.tessaly.cluster.archive.control.StoreCheck;
+import pay.tessaly.cluster.objects.StoreAddress;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
@@ -60,9 +61,12 @@ record ArchiveRoutes(ArchiveControl archive) {
                             () -> show(exchange));
             return;
         }
+        String spare = exchange.placement().settings().get(Tiering.SPARE_STORE);
         onceOpen(
                 exchange,
                 url,
+                // It may be the only store that is left. Nothing more is evicted then.
+                spare == null || StoreAddress.overlap(spare, url) ? null : spare,
                 () -> new DirectoryWrites(exchange)
                         .revise(
                                 ArchiveSetting.NAME,
@@ -110,7 +114,7 @@ record ArchiveRoutes(ArchiveControl archive) {
     /** False if there is no archive. One that is elsewhere is an error. */
     private static boolean isAt(Placement placement, String url) {
         ArchiveSetting setting = ArchiveSetting.of(placement);
-        if (setting != null && !setting.url().equals(url)) {
+        if (setting != null && !StoreAddress.isSame(setting.url(), url)) {
             throw new Problem(
                     409,
                     "archive_in_use",
@@ -163,16 +167,18 @@ record ArchiveRoutes(ArchiveControl archive) {
         exchange.requireLevel(spares == null ? FeatureLevel.V0_5 : FeatureLevel.V0_6);
         Runnable save = () -> new DirectoryWrites(exchange)
                 .revise(ArchiveSetting.NAME, placement -> keeping(placement, bytes, spares), () -> show(exchange));
-        if (spares == null) {
+        ArchiveSetting setting = ArchiveSetting.of(exchange.placement());
+        if (spares == null || setting == null || StoreAddress.overlap(spares, setting.url())) {
             save.run();
         } else {
-            onceOpen(exchange, spares, save);
+            onceOpen(exchange, spares, setting.url(), save);
         }
     }
 
-    private void onceOpen(Exchange exchange, String url, Runnable then) {
+    private void onceOpen(Exchange exchange, String url, @Nullable String apartFrom, Runnable then) {
         archive.open(
                 url,
+                apartFrom,
                 obstacle -> exchange.resume(() -> {
                     requireNone(obstacle);
                     then.run();
@@ -183,11 +189,20 @@ record ArchiveRoutes(ArchiveControl archive) {
         if (bytes == Tiering.KEEP_ALL && spares == null && !Tiering.isUsed(placement)) {
             return Map.of();
         }
-        if (ArchiveSetting.of(placement) == null) {
+        ArchiveSetting setting = ArchiveSetting.of(placement);
+        if (setting == null) {
             throw new Problem(
                     409,
                     "no_archive",
                     "old history can leave the disks only for an archive; run `tpay archive enable` first");
+        }
+        if (spares == null
+                ? bytes != Tiering.KEEP_ALL && !Tiering.hasSecondStore(placement)
+                : StoreAddress.overlap(spares, setting.url())) {
+            throw new Problem(
+                    409,
+                    "no_spare",
+                    "evicted history must outlive the loss of the archive's store, so name another bucket, or a folder outside it, with --spare");
         }
         String kept = Long.toString(bytes);
         return spares == null
@@ -218,6 +233,8 @@ record ArchiveRoutes(ArchiveControl archive) {
             if (Tiering.keepLocalBytes(placement) != Tiering.KEEP_ALL) {
                 json.writeNumberProperty("keep_local_bytes", Tiering.keepLocalBytes(placement));
             }
+            boolean evicts = status.evicted() > 0 || Tiering.keepLocalBytes(placement) != Tiering.KEEP_ALL;
+            json.writeBooleanProperty("needs_spare", evicts && !Tiering.hasSecondStore(placement));
             Json.optional(json, "spare_url", placement.settings().getOrDefault(Tiering.SPARE_STORE, ""));
             Json.objects(
                     json,

@@ -51,7 +51,7 @@ calls:
   PUT /v1/cluster/archive/keep-local:
     operationId: setKeepLocal
     summary: Let old checkouts leave the local disks
-    description: They are stored twice first. Without an archive it gets 409 `no_archive`, and with a `spare_url` that fails its test 422 `unusable_store`.
+    description: They are put in two stores first. Without an archive it gets 409 `no_archive`, without a second store 409 `no_spare`, and with a `spare_url` that fails its test 422 `unusable_store`.
     body: KeepLocalRequest
     answers: {200: Archive}
   PUT /v1/cluster/leader-zone:
@@ -384,7 +384,7 @@ schemas:
     type: object
     properties:
       bytes: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000, description: 'How much of each checkout shard''s newest history stays whole. Without it nothing more leaves, and nothing comes back.'}
-      spare_url: {type: string, minLength: 1, maxLength: 1024, description: 'The store for the second copy. Without it the last one stays, which at first is the archive''s own.'}
+      spare_url: {type: string, minLength: 1, maxLength: 1024, description: 'The store for the second copy. It must be in another bucket or folder than the archive. Without it the last one stays.'}
   Archive:
     type: object
     required: [state]
@@ -397,6 +397,7 @@ schemas:
       wait: {type: boolean, description: Whether payments are meant to wait for it.}
       lag_ms: {type: integer, minimum: 0, description: 'How long the oldest entry has waited, or the store has been silent. If nothing waits, how much a restore would lose.'}
       history_left_bytes: {type: integer, minimum: 0, description: Old history that is still to be uploaded.}
+      needs_spare: {type: boolean, description: 'What is evicted has one store only, and nothing more leaves until a second is named.'}
       keep_local_bytes: {type: integer, format: int64, minimum: 0, description: Absent if no history is to leave the local disks.}
       spare_url: {type: string, description: 'The store for the second copy of evicted history, if one was named.'}
       evicted_bytes: {type: integer, format: int64, minimum: 0, description: 'How much history the checkout shards have evicted, counted once for each shard.'}

@@ -14,6 +14,7 @@ import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.Archives;
 import pay.tessaly.cluster.objects.ArchiveKey;
+import pay.tessaly.cluster.objects.StoreAddress;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.restore.RestoreException;
@@ -95,7 +96,7 @@ final class RestoreFromArchive {
                 "The archive is whole. Sealing cluster %s, and waiting %d s for its nodes to stop.%n",
                 old.clusterName(), Mark.LEASE_OVER_EVERYWHERE_MS / 1000);
         String theirs = requireNonNull(ArchiveSetting.of(old)).url();
-        if (!theirs.equals(url)) {
+        if (!StoreAddress.isSame(theirs, url)) {
             System.err.printf(
                     "Its nodes used %s. If %s is only a copy of that, they won't see the seal: stop them yourself.%n",
                     theirs, url);

@@ -28,6 +28,10 @@ public record ArchiveReport(JsonNode json) {
         return !json.path("problems").isEmpty();
     }
 
+    public boolean needsSpare() {
+        return json.path("needs_spare").asBoolean(false);
+    }
+
     private String state() {
         return json.path("state").asString("off");
     }
@@ -56,6 +60,10 @@ public record ArchiveReport(JsonNode json) {
     public String tiering() {
         long evicted = json.path("evicted_bytes").asLong(0);
         String left = megabytes(evicted) + " of history have left the local disks.";
+        if (needsSpare()) {
+            return "\n" + left + " They are in one store only, and no more will leave until you name a second with"
+                    + " `tpay archive keep-local SIZE --spare URL`.";
+        }
         if (json.has("keep_local_bytes")) {
             return "\nEach checkout shard keeps its newest "
                     + megabytes(json.path("keep_local_bytes").asLong()) + ". " + left;

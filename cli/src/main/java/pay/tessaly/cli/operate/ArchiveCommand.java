@@ -62,7 +62,7 @@ public final class ArchiveCommand extends RemoteCommand {
     @Command(
             name = "keep-local",
             description = {
-                "Let old checkouts leave the nodes' disks. They are stored twice first, and the archive can't be turned off.",
+                "Let old checkouts leave the nodes' disks. They are put in two stores first, and the archive can't be turned off.",
                 "They can still be read, repeated, refunded and charged back."
             })
     int keepLocal(
@@ -76,7 +76,7 @@ public final class ArchiveCommand extends RemoteCommand {
                             names = "--spare",
                             paramLabel = "URL",
                             description =
-                                    "Another store for the second copy, so that they outlive the loss of the archive's. Default: the last one given, or the archive's own.")
+                                    "Another bucket or folder for the second copy, so that they outlive the loss of the archive's. It is required the first time.")
                     @Nullable
                     String spare)
             throws InterruptedException {
@@ -108,10 +108,11 @@ public final class ArchiveCommand extends RemoteCommand {
 
     @Command(
             name = "status",
-            description = "Show its state and lag. Exits 1 unless it is on or trailing, and every node can use it.")
+            description =
+                    "Show its state and lag. Exits 1 unless it is on or trailing, every node can use it, and evicted history has a second store.")
     int status() throws InterruptedException {
         ArchiveReport report = new ArchiveReport(remote().get(ArchiveReport.PATH));
         output.say(report.json(), String.join("\n", report.lines()));
-        return report.isOn() && !report.hasProblems() ? 0 : 1;
+        return report.isOn() && !report.hasProblems() && !report.needsSpare() ? 0 : 1;
     }
 }

@@ -39,7 +39,9 @@ public final class ClusterCommand extends RemoteCommand {
         } else {
             report.print(System.out, archive.summary());
         }
-        return report.isHealthy() && !report.failsGraveCheck() && !archive.hasProblems() ? 0 : 1;
+        return report.isHealthy() && !report.failsGraveCheck() && !archive.hasProblems() && !archive.needsSpare()
+                ? 0
+                : 1;
     }
 
     @Command(

@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.objects.StoreAddress;
 
 /**
  * The settings by which a cluster starts a new archive, and leaves its last. Their names start with the archive's, so that they are
@@ -134,7 +135,7 @@ public final class ArchiveMove {
     private static Map<String, String> leaving(Stream<String> urls, String except, Placement placement) {
         return Map.of(
                 LEFT,
-                urls.filter(url -> !url.equals(except))
+                urls.filter(url -> !StoreAddress.isSame(url, except))
                         .distinct()
                         .limit(MAX_LEFT)
                         .map(url -> new Tiering.Store(placement.clusterId(), url).value())

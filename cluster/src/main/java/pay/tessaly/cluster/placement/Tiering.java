@@ -4,9 +4,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.objects.StoreAddress;
 
 /** The settings by which old history leaves the local disks, and is found again. Since V0_5. Their names start with the archive's, so that they are revised with it. */
 public final class Tiering {
@@ -20,6 +22,8 @@ public final class Tiering {
     public static final String SPARE_STORE = ArchiveSetting.NAME + "-spare-store";
 
     public static final long KEEP_ALL = Long.MAX_VALUE;
+
+    private static final Function<Placement, Boolean> HAS_SECOND_STORE = Tiering::hasSecondStore;
 
     /** One cluster's archive in one store. */
     public record Store(long clusterId, String url) {
@@ -51,6 +55,18 @@ public final class Tiering {
 
     public static long keepLocalBytes(Placement placement) {
         return isUsed(placement) ? Long.parseLong(placement.settings().getOrDefault(KEEP_LOCAL, "")) : KEEP_ALL;
+    }
+
+    /** Whether the second copies would outlive the loss of the archive's store. Before 0.7 a cluster could evict without that. */
+    public static boolean hasSecondStore(Placement placement) {
+        String spare = placement.settings().get(SPARE_STORE);
+        ArchiveSetting archive = ArchiveSetting.latest(placement);
+        return spare != null && archive != null && !StoreAddress.overlap(spare, archive.url());
+    }
+
+    /** What a replica must keep just now. Without a second store that is all, since the loss of the only one would take the evicted checkouts with it. */
+    public static long mustKeepBytes(Placement placement) {
+        return placement.derive(HAS_SECOND_STORE) ? keepLocalBytes(placement) : KEEP_ALL;
     }
 
     /** Where evicted history may be. An archive that can be restored has all of it. */

@@ -67,7 +67,7 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
                         cluster,
                         work,
                         shard,
-                        Tiering.keepLocalBytes(placement),
+                        Tiering.mustKeepBytes(placement),
                         history -> machines.apply(shard, history)));
             }
         }

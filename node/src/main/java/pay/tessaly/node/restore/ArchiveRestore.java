@@ -15,6 +15,7 @@ import pay.tessaly.api.backup.RestoredSettings;
 import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.objects.StoreAddress;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
@@ -130,7 +131,7 @@ public final class ArchiveRestore {
 
     /** Empty if nothing suggests that. A snapshot has the store's address and stamps, so only its age can give it away. */
     private String whyItMayBeACopy(Source source, long begunMs) {
-        if (!source.newest().url().equals(url) || succession.isCopy(cluster)) {
+        if (!StoreAddress.isSame(source.newest().url(), url) || succession.isCopy(cluster)) {
             return "the store is a copy, or the old nodes used another address for it";
         }
         long writtenMs = source.lastWrittenMs().orElse(begunMs);

@@ -232,10 +232,11 @@ public final class ArchiveControl {
     /**
      * Makes a store ready to be this cluster's archive, if every node can use it. Any thread may ask.
      *
+     * @param apartFrom a store that it must not turn out to be
      * @param then is given what stands in the way, or null, on the first reactor
      */
-    public void open(String url, Consumer<StoreCheck.@Nullable Obstacle> then) {
-        loop.execute(() -> check.open(url, then));
+    public void open(String url, @Nullable String apartFrom, Consumer<StoreCheck.@Nullable Obstacle> then) {
+        loop.execute(() -> check.open(url, apartFrom, then));
     }
 
     /** Gives the folders of the clusters that have used a store, or why it can't. It answers on the first reactor. */

@@ -55,7 +55,7 @@ public final class StoreCheck implements NodeReports.Question {
         this.scatterGather = scatterGather;
     }
 
-    void open(String url, Consumer<@Nullable Obstacle> then) {
+    void open(String url, @Nullable String apartFrom, Consumer<@Nullable Obstacle> then) {
         ObjectStore store;
         try {
             store = stores.apply(url);
@@ -63,7 +63,7 @@ public final class StoreCheck implements NodeReports.Question {
             then.accept(new Obstacle(String.valueOf(wrong.getMessage()), false));
             return;
         }
-        new Opening(url, store, then).start();
+        new Opening(url, apartFrom, store, then).start();
     }
 
     void listClusters(String url, Consumer<List<String>> then, Consumer<String> failed) {
@@ -116,6 +116,7 @@ public final class StoreCheck implements NodeReports.Question {
 
     private final class Opening {
         private final String url;
+        private final @Nullable String apartFrom;
         private final ObjectStore store;
         private final Consumer<@Nullable Obstacle> then;
         private final String probe = names().probe(loop.random().nextLong());
@@ -123,8 +124,9 @@ public final class StoreCheck implements NodeReports.Question {
         private boolean isOpened;
         private boolean over;
 
-        Opening(String url, ObjectStore store, Consumer<@Nullable Obstacle> then) {
+        Opening(String url, @Nullable String apartFrom, ObjectStore store, Consumer<@Nullable Obstacle> then) {
             this.url = url;
+            this.apartFrom = apartFrom;
             this.store = store;
             this.then = then;
         }
@@ -156,7 +158,18 @@ public final class StoreCheck implements NodeReports.Question {
                 finish(obstacleOn(self, ObjectStore.IGNORES_CONDITIONS));
             } else {
                 reactor.view().newest().members().forEach(member -> unheard.add(member.name()));
+                lookInOtherStore();
                 ask();
+            }
+        }
+
+        /** A link, a second mount or another host name leads to the same objects. Nothing waits for this, since that store may be lost. */
+        private void lookInOtherStore() {
+            if (apartFrom != null) {
+                var same = new Obstacle(
+                        url + " and " + apartFrom + " are one store, and evicted history needs two", false);
+                ObjectStore.then(
+                        stores.apply(apartFrom).get(probe), loop, found -> found.ifPresent(_ -> finish(same)), _ -> {});
             }
         }
 

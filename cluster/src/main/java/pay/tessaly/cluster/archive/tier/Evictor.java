@@ -68,7 +68,7 @@ public final class Evictor {
     }
 
     private long limit(long end) {
-        return end - Tiering.keepLocalBytes(reactor.view().newest());
+        return end - Tiering.mustKeepBytes(reactor.view().newest());
     }
 
     /** Nothing is evicted to an archive that may yet be given up. */

@@ -69,8 +69,7 @@ public final class ArchiveOperator implements Foreground {
 
     private ArchiveRestore open() {
         startedMs = time.nowMs();
-        var restore =
-                new ArchiveRestore(url -> world.storeAt(url).open(NAME, Runnable::run), MemoryStore.URL, null, this);
+        var restore = new ArchiveRestore(url -> world.openStore(url, NAME, Runnable::run), MemoryStore.URL, null, this);
         if (acceptsLoss) {
             restore.acceptLoss();
         }

@@ -48,7 +48,8 @@ public final class Enabling implements Scenario {
 
     /** From now on all history leaves the disks as soon as it can. */
     public void keepNothingLocal() {
-        Reply reply = world.client().await("PUT", PATH + "/keep-local", "{\"bytes\": 0}");
+        Reply reply = world.client()
+                .await("PUT", PATH + "/keep-local", "{\"bytes\": 0, \"spare_url\": \"" + MemoryStore.SPARE_URL + "\"}");
         Violation.unless(reply.isSuccess(), "old history may not leave: %s", reply);
     }
 

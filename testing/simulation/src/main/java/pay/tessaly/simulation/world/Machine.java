@@ -161,7 +161,7 @@ public final class Machine {
                     workers.add(started.newStrand(true));
                     return workers.getLast();
                 },
-                url -> world.storeAt(url).open(name(), task -> {
+                url -> world.openStore(url, name(), task -> {
                     if (!started.isDead()) {
                         task.run();
                     }

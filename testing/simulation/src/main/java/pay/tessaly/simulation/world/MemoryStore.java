@@ -29,6 +29,9 @@ public final class MemoryStore {
     /** That of a second store, to which an archive can be moved. */
     public static final String OTHER_URL = "/other-archive";
 
+    /** For second copies. Its objects lie among those of {@link #URL}, and share their faults. */
+    public static final String SPARE_URL = "/spare";
+
     public static final ArchiveKey KEY = new ArchiveKey("the simulation's archive key", ArchiveKey.VARIABLE);
 
     private static final long MAX_STRAGGLE_MS = 20_000;

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -334,6 +336,11 @@ public final class World {
 
     public MemoryStore storeAt(String url) {
         return url.equals(MemoryStore.OTHER_URL) ? otherStore : store;
+    }
+
+    public ObjectStore openStore(String url, String client, Executor worker) {
+        ObjectStore whole = storeAt(url).open(client, worker);
+        return url.equals(MemoryStore.SPARE_URL) ? new StorePart(whole, "second/") : whole;
     }
 
     public Client client() {

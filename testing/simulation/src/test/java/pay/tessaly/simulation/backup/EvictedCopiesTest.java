@@ -4,12 +4,18 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.cluster.directory.DirectoryCommand;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryStore;
@@ -17,7 +23,8 @@ import pay.tessaly.simulation.world.MemoryStore;
 /** Evicted history is stored twice. */
 class EvictedCopiesTest extends ArchivedShop {
     private static final long SCRUBBED_MS = 6 * 60_000;
-    private static final String SECOND_STORE = ", \"spare_url\": \"" + MemoryStore.OTHER_URL + '"';
+    private static final String SECOND_STORE = spareAt(MemoryStore.OTHER_URL);
+    private static final String NEAR_STORE = spareAt(MemoryStore.SPARE_URL);
 
     @BeforeEach
     void archiveSales() {
@@ -28,7 +35,7 @@ class EvictedCopiesTest extends ArchivedShop {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anOrderOutlivesTheLossOfEitherCopyInTurn(boolean isLost) {
-        evict("");
+        evict(NEAR_STORE);
         for (String folder : List.of("/history/1/", "/spare/1/", "/history/1/")) {
             time.passMs(SCRUBBED_MS);
             spoilOldest(folder, isLost);
@@ -39,7 +46,7 @@ class EvictedCopiesTest extends ArchivedShop {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRestoreTakesTheSecondCopy(boolean isLost) {
-        evict("");
+        evict(NEAR_STORE);
         restartAll();
         sell(1);
         spoilOldHistory(isLost);
@@ -49,7 +56,7 @@ class EvictedCopiesTest extends ArchivedShop {
 
     @Test
     void theLossOfBothIsReported() {
-        evict("");
+        evict(NEAR_STORE);
         spoilOldHistory(true);
         spoilOldest("/spare/1/", true);
         restartAll();
@@ -60,7 +67,7 @@ class EvictedCopiesTest extends ArchivedShop {
     @Test
     void nothingLeavesWithoutItsSecondCopy() {
         store.refuseWrites(name -> name.contains("/spare/"));
-        evict("");
+        evict(NEAR_STORE);
         assertThat(status().required("evicted_bytes").asLong()).isZero();
     }
 
@@ -74,21 +81,53 @@ class EvictedCopiesTest extends ArchivedShop {
         assertReadsTheOldest();
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', no_spare", "/archive/, no_spare", "/archive/spare, no_spare", "/link-to-archive, unusable_store"})
+    void withoutOneNothingMayLeave(String spare, String code) {
+        String body = "{\"bytes\": 0" + (spare.isEmpty() ? "" : spareAt(spare)) + '}';
+
+        assertThat(shop.call("PUT", Enabling.PATH + "/keep-local", body).text("code"))
+                .isEqualTo(code);
+
+        assertKeepsAll();
+    }
+
     @Test
-    @ExpectedToFail(value = "evicted-history-has-one-copy", withExceptions = AssertionError.class)
-    void andWithoutOne() {
-        evict("");
+    void aClusterThatWasUpgradedWithoutOneEvictsNoMoreUntilItHasOne() {
+        Placement placement = world.placement().orElseThrow();
+        var asBefore = new DirectoryCommand.Revise(
+                1, ArchiveSetting.NAME, placement.settingsUnder(ArchiveSetting.NAME), Map.of(Tiering.KEEP_LOCAL, "0"));
+        world.anyMachine().node().reactors().getFirst().router().write(Shard.DIRECTORY_ID, asBefore, _ -> {});
+        assertKeepsAll();
+        assertThat(status().required("needs_spare").asBoolean()).isTrue();
 
-        store.objects().clear();
-        replaceBy(MemoryStore.URL, true);
-        time.passMs(60_000);
+        evict(SECOND_STORE);
 
-        assertThat(once("GET", "/v1/checkouts/c0").status()).isEqualTo(200);
+        assertThat(status().required("needs_spare").asBoolean()).isFalse();
+        assertThat(status().required("evicted_bytes").asLong()).isPositive();
+    }
+
+    @Test
+    void anArchiveThatMovesIntoTheSecondStoreNeedsAnother() {
+        evict(SECOND_STORE);
+
+        assertThat(replaceBy(MemoryStore.OTHER_URL, true).isSuccess()).isTrue();
+
+        assertThat(status().required("needs_spare").asBoolean()).isTrue();
+    }
+
+    private void assertKeepsAll() {
+        time.passMs(40_000);
+        assertThat(status().required("evicted_bytes").asLong()).isZero();
+    }
+
+    private static String spareAt(String url) {
+        return ", \"spare_url\": \"" + url + '"';
     }
 
     @Test
     void aSecondStoreThatIsNamedLaterIsFilledAtOnceAndReportedUntilThen() {
-        evict("");
+        evict(NEAR_STORE);
         Runnable mend = world.storeAt(MemoryStore.OTHER_URL).refuseWrites(name -> name.contains("/spare/"));
         shop.call("PUT", Enabling.PATH + "/keep-local", "{\"bytes\": 0" + SECOND_STORE + '}');
         time.passMs(1000);
@@ -135,7 +174,7 @@ class EvictedCopiesTest extends ArchivedShop {
                 .orElseThrow();
         world.wires().censorWith(onlyCheckoutsReach(stale));
         time.passMs(10_000);
-        world.client().call(other, "PUT", Enabling.PATH + "/keep-local", "{\"bytes\": 0}", _ -> {});
+        world.client().call(other, "PUT", Enabling.PATH + "/keep-local", "{\"bytes\": 0" + NEAR_STORE + '}', _ -> {});
         time.passMs(40_000);
         makeItLeadAgain(stale);
         time.passMs(500);

@@ -49,6 +49,7 @@ class ReleasedClusterTest {
 
         assertSameAnswers(stored);
         assertKeysAndEvictionAreKept();
+        assertThat(world.store().rangesRead()).isPositive();
         assertGoesOn();
     }
 
@@ -61,6 +62,8 @@ class ReleasedClusterTest {
 
         assertSameAnswers(stored);
         assertKeysAndEvictionAreKept();
+        // Without a second store, the restore puts all history back on the disks.
+        assertThat(world.store().rangesRead() > 0).isEqualTo(archive().has("spare_url"));
         assertGoesOn();
     }
 
@@ -138,7 +141,11 @@ class ReleasedClusterTest {
                         .path("USD")
                         .asLong())
                 .isEqualTo(500);
-        assertThat(world.store().rangesRead()).isPositive();
+        assertThat(archive().has("keep_local_bytes")).isTrue();
+    }
+
+    private JsonNode archive() {
+        return world.client().get("/v1/cluster/archive");
     }
 
     private void assertGoesOn() {

@@ -116,6 +116,17 @@ class ReplacedArchiveTest extends ArchivedShop {
 
     /** Release 0.5 writes no setting that says that the archive is new. */
     @Test
+    void anotherSpellingOfItsAddressIsTheSameArchive() {
+        Enabling.atOnce(world);
+        String again = "{\"url\": \"" + MemoryStore.URL + "/\"}";
+        assertThat(shop.call("PUT", Enabling.PATH, again).text("state")).isEqualTo("on");
+
+        replaceBy(MemoryStore.URL + '/', true);
+        awaitState("on");
+        assertThat(objectsIn("/elsewhere")).isEmpty();
+    }
+
+    @Test
     void aTrailingOneThatAnOldNodeStartsGetsTheEvictedHistory() {
         Enabling.atOnce(world).keepNothingLocal();
         trail("trailing");
@@ -128,7 +139,8 @@ class ReplacedArchiveTest extends ArchivedShop {
                 placement.settingsUnder(ArchiveSetting.NAME),
                 Tiering.replacing(placement, node.archive().newEpoch(placement, MemoryStore.OTHER_URL, false)));
         Reactor reactor = node.reactors().getFirst();
-        node.archive().open(MemoryStore.OTHER_URL, _ -> reactor.router().write(Shard.DIRECTORY_ID, start, _ -> {}));
+        node.archive()
+                .open(MemoryStore.OTHER_URL, null, _ -> reactor.router().write(Shard.DIRECTORY_ID, start, _ -> {}));
         time.passMs(1000);
         awaitState("trailing");
         assertThat(world.storeAt(MemoryStore.OTHER_URL).objects().keySet()).containsAll(objectsIn("/history/"));

@@ -1,4 +1,4 @@
-package pay.tessaly.cluster.io;
+package pay.tessaly.cluster.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -15,16 +15,18 @@ import java.util.regex.Pattern;
  *
  * @param prefix empty, or with a slash at its end
  */
-record BucketAddress(String bucket, String prefix, URI endpoint, String region) {
+public record BucketAddress(String bucket, String prefix, URI endpoint, String region) {
     private static final String FORM = "s3://BUCKET/PREFIX?endpoint=https://HOST&region=REGION";
     private static final String USUAL_REGION = "us-east-1";
     private static final Pattern WHOLE = Pattern.compile("s3://([^/?]*)/?([^?]*?)/?(?:\\?(.*))?");
 
     /** @throws IllegalArgumentException which doesn't repeat the address, since someone may have put a secret into it */
-    static BucketAddress parse(String url) {
+    public static BucketAddress parse(String url) {
         Matcher parts = WHOLE.matcher(url);
         require(parts.matches(), "must start with s3://");
-        require(!url.contains("@"), "takes no credentials; those go in " + BucketStore.VARIABLES);
+        require(
+                !url.contains("@"),
+                "takes no credentials; those go in TPAY_S3_ACCESS_KEY_ID and TPAY_S3_SECRET_ACCESS_KEY");
         require(
                 parts.group(1).matches("[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]"),
                 "needs a name of 3 to 63 small letters, digits, dots and hyphens");

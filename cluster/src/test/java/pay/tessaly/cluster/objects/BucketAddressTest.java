@@ -1,4 +1,4 @@
-package pay.tessaly.cluster.io;
+package pay.tessaly.cluster.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
