@@ -408,7 +408,7 @@ drill_take_over() {
   start_nodes 1 2 3
   for node in 1 2 3; do await "n$node is ready" is_ready "$node"; done
   note "ready"
-  "$tpay" promote --url "$(url 1)" >>"$folder/restore.log"
+  "$tpay" promote --no-recover --old-nodes-destroyed --url "$(url 1)" >>"$folder/restore.log"
   note "promoted"
   require_load
   # Nothing is accepted during the outage, so only the audit counts.

@@ -80,7 +80,14 @@ class TakeOverIT {
             cluster.killNodes();
             cluster.restartOn(folder.resolve("new"));
             cluster.awaitRefusal(1, "early", 503, "tpay promote");
-            assertThat(cluster.promote(environment)).contains("is the live one").doesNotContain("tpay recover");
+            assertThat(tpay(1, "promote")).contains("last write was at", "--no-recover");
+            assertThat(tpay(1, "promote", "--no-recover")).contains("--old-nodes-destroyed");
+            environment.put("TPAY_OLD_GATEWAY_KEYS", "mistyped");
+            assertThat(tpay(1, "promote", "--no-recover")).contains("still takes an old key");
+            environment.remove("TPAY_OLD_GATEWAY_KEYS");
+            assertThat(tpay(0, "promote", "--no-recover", "--old-nodes-destroyed"))
+                    .contains("is the live one")
+                    .doesNotContain("tpay recover");
             assertEachIsChargedOnce(cluster);
             tpay(0, "verify");
             assertThat(tpay(0, "restore", archive, "--into=next")).contains("for a drill");

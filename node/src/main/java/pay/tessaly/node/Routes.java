@@ -71,7 +71,7 @@ final class Routes {
         routes.addAll(new GatewayRoutes(gateways.links(), gateways::on).routes());
         routes.addAll(IntakeRoutes.ALL);
         routes.addAll(BackupRoutes.ALL);
-        routes.addAll(RestoreRoutes.all(node.archive()));
+        routes.addAll(RestoreRoutes.all(node.archive(), gateways.links()));
         routes.addAll(new LostHolds(gateways.links(), gateways::on).routes());
         routes.addAll(new PayoutOpening(gateways.links(), gateways::on).routes());
         routes.addAll(EraRoutes.ALL);

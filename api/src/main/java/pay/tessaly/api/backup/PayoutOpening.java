@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
@@ -15,16 +14,12 @@ import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.gateway.AccountReader;
 import pay.tessaly.engine.gateway.EveryGateway;
-import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
-import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.References;
-import pay.tessaly.engine.gateway.UsedKeys;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.LaterGateways;
@@ -119,8 +114,7 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
 
     private void open(Exchange exchange) {
         Fields body = exchange.body(Set.of("old_keys", "old_nodes"));
-        if (body.has("old_keys") == body.has("old_nodes")
-                || (body.has("old_nodes") && !body.text("old_nodes").equals("destroyed"))) {
+        if (!OldNodes.isProofIn(body)) {
             throw body.invalid("old_keys", "must list the lost cluster's gateway keys, unless old_nodes is destroyed");
         }
         Runnable show = () -> exchange.json(200, json -> RestoreRoutes.writeStage(exchange, json));
@@ -135,12 +129,7 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
                         "give the provider's list of pending payouts first, even if it is empty"));
         Runnable save = () -> new DirectoryWrites(exchange)
                 .revise(PayoutGate.PREFIX, PayoutGate::opening, () -> exchange.onceSpread(show));
-        Runnable ifFenced = () -> requireBooked(exchange, listedAtMs, save);
-        if (body.has("old_keys")) {
-            requireRevoked(exchange, body.texts("old_keys"), ifFenced);
-        } else {
-            ifFenced.run();
-        }
+        new OldNodes(links).check(exchange, body, () -> requireBooked(exchange, listedAtMs, save));
     }
 
     private static boolean isWaiting(Exchange exchange) {
@@ -177,50 +166,5 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
                 RestoreHolds.place(exchange, lost, then);
             });
         });
-    }
-
-    private void requireRevoked(Exchange exchange, List<String> oldKeys, Runnable then) {
-        List<GatewayEntry> accounts = GatewayRoster.of(exchange.placement()).all().stream()
-                .filter(entry -> entry.state() != GatewayEntry.State.CLOSED)
-                .toList();
-        if (oldKeys.size() > MAX_LISTED || !oldKeys.stream().allMatch(key -> key.matches("[!-~]{1,4096}"))) {
-            throw Problem.invalid("old_keys", "must be at most " + MAX_LISTED + " keys of printable ASCII");
-        }
-        long inUse = accounts.stream().map(links::keyOf).distinct().count();
-        if (Set.copyOf(oldKeys).size() < inUse) {
-            throw new Problem(
-                    409, "old_key_missing", "the gateways have " + inUse + " keys, and each one's old key is needed");
-        }
-        Fanout.forEach(
-                accounts,
-                (entry, next) -> Fanout.forEach(
-                        Stream.concat(
-                                        oldKeys.stream(),
-                                        UsedKeys.ofLostClusters(exchange.placement(), entry, links.seal()))
-                                .distinct()
-                                .toList(),
-                        (key, done) -> requireRefused(exchange, entry, key, done),
-                        next),
-                then);
-    }
-
-    private void requireRefused(Exchange exchange, GatewayEntry entry, String key, Runnable then) {
-        new AccountReader(exchange.reactor(), links)
-                .read(
-                        entry.withKey(links.seal().close(key)),
-                        reading -> exchange.run(() -> {
-                            if (reading.account() != null) {
-                                throw new Problem(
-                                        409,
-                                        "old_key_works",
-                                        "the gateway " + entry.name()
-                                                + " still takes an old key, so an old node could pay too; revoke it");
-                            }
-                            if (!reading.refusesKey()) {
-                                throw Problem.unavailable(
-                                        "the gateway " + entry.name() + " doesn't say whether it takes an old key");
-                            }
-                            then.run();
-                        }));
     }
 }

@@ -17,8 +17,10 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.SettingsRead;
 import pay.tessaly.cluster.archive.control.ArchiveControl;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.gateway.GatewayEntry;
+import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -37,11 +39,12 @@ public final class RestoreRoutes {
 
     private RestoreRoutes() {}
 
-    public static List<Route> all(ArchiveControl archive) {
-        StandbyPromotion standby = new StandbyPromotion(archive, new UnarchivedPayments());
+    public static List<Route> all(ArchiveControl archive, GatewayLinks links) {
+        StandbyPromotion standby = new StandbyPromotion(archive, new OldNodes(links), new UnarchivedPayments());
         return List.of(
                 new Route("GET", "/v1/restore", Route.Access.READ, new SettingsRead(RestoreRoutes::show)),
                 new Route("POST", "/v1/restore/promote", Route.Access.ADMIN, exchange -> promote(exchange, standby))
+                        .judging("old_keys")
                         .that(Trait.SERVES_IN_STANDBY),
                 new Route("POST", "/v1/restore/gateways", Route.Access.ADMIN, RestoreRoutes::confirmGateways)
                         .judging("names"),
@@ -62,6 +65,7 @@ public final class RestoreRoutes {
                     writeStage(exchange, json)
                             .writeStringProperty("backup_taken_at", Json.time(backupAtMs))
                             .writeBooleanProperty("needs_gateways", LaterGateways.areInDoubt(exchange.placement()))
+                            .writeBooleanProperty("old_nodes_unfenced", OldNodes.areUnfenced(exchange.placement()))
                             .writeBooleanProperty("payouts_wait", PayoutGate.isAhead(exchange.placement()))
                             .writeNumberProperty("rereading_shards", progress.rereading())
                             .writeBooleanProperty("caught_up", progress.isCaughtUp())
@@ -88,13 +92,16 @@ public final class RestoreRoutes {
     }
 
     private static void promote(Exchange exchange, StandbyPromotion standby) {
-        Fields body = Fields.parseIfAny(exchange, Set.of("recover"));
-        Runnable show = () -> exchange.json(200, json -> writeStage(exchange, json));
-        if (StandbySetting.isOn(exchange.placement())) {
-            standby.promote(exchange, body, () -> lift(exchange, Intake.CHECKOUTS, show));
-        } else {
-            lift(exchange, Intake.CHECKOUTS, show);
-        }
+        Fields body = Fields.parseIfAny(exchange, Set.of("recover", "without_feeds", "old_keys", "old_nodes"));
+        Placement before = exchange.placement();
+        String lastWrite =
+                StandbySetting.predecessor(before).isPresent() ? Json.time(StandbySetting.lastWriteMs(before)) : "";
+        Runnable show = () -> exchange.json(200, json -> {
+            Json.optional(json, "last_write_at", lastWrite);
+            writeStage(exchange, json)
+                    .writeBooleanProperty("old_nodes_unfenced", OldNodes.areUnfenced(exchange.placement()));
+        });
+        standby.promote(exchange, body, () -> lift(exchange, Intake.CHECKOUTS, show));
     }
 
     /** By this call an operator says which gateways the lost cluster had. */
@@ -188,6 +195,9 @@ public final class RestoreRoutes {
         if (stage(exchange) != RecoveryStage.REPLAYING) {
             LostPayments.book(exchange, lost -> RestoreHolds.place(exchange, lost, () -> showBooked(exchange, lost)));
             return;
+        }
+        if (OldNodes.areUnfenced(exchange.placement())) {
+            throw OldNodes.unfenced();
         }
         if (LaterGateways.areInDoubt(exchange.placement())) {
             throw gatewaysUnnamed();

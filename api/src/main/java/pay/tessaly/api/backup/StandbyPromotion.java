@@ -3,8 +3,8 @@ package pay.tessaly.api.backup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.DirectoryWrites;
@@ -17,51 +17,100 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.restore.Promotion;
+import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.recovery.RecoveryStage;
 
-/** Promotes a cluster that was restored from an archive. One that has lost nothing is live at once. */
-record StandbyPromotion(ArchiveControl archive, UnarchivedPayments unarchived) {
+/**
+ * Promotes a cluster that was restored from an archive. A snapshot of the store looks just like the store of a cluster that was lost when it
+ * was taken. So the cluster goes live only on the operator's word that the archive ends where the old one did, and with proof about the {@link OldNodes}.
+ */
+record StandbyPromotion(ArchiveControl archive, OldNodes oldNodes, UnarchivedPayments unarchived) {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyPromotion.class);
     private static final long STORE_LIMIT_MS = 5000;
 
+    /** One that went into a recovery without proof about the old nodes can be given it now. */
     void promote(Exchange exchange, Fields body, Runnable then) {
+        boolean isFenced = OldNodes.isProofIn(body);
+        if (StandbySetting.isOn(exchange.placement())) {
+            promoteStandby(exchange, body, isFenced, then);
+        } else if (isFenced && OldNodes.areUnfenced(exchange.placement())) {
+            oldNodes.check(
+                    exchange, body, () -> exchange.configure(OldNodes.UNFENCED, "", () -> exchange.onceSpread(then)));
+        } else {
+            then.run();
+        }
+    }
+
+    private void promoteStandby(Exchange exchange, Fields body, boolean isFenced, Runnable then) {
         Placement placement = exchange.placement();
         long predecessor = StandbySetting.predecessor(placement)
                 .orElseThrow(() -> new Problem(
                         409,
                         "drill",
                         "this cluster is a drill, and the original may have gone on; restore again with --take-over"));
-        boolean isRecovering = !RecoveryStage.of(placement).hasResumed();
+        boolean isKnownToLack = !RecoveryStage.of(placement).hasResumed();
+        boolean saysItIsWhole = body.has("recover") && !body.flag("recover");
+        String end = "the archive's last write was at " + Json.time(StandbySetting.lastWriteMs(placement));
+        if (isKnownToLack && saysItIsWhole) {
+            throw body.invalid(
+                    "recover", "can't be false, since this archive is known to lack its cluster's last payments");
+        }
+        if (body.flag("without_feeds") && !body.has("recover")) {
+            throw body.invalid("without_feeds", "needs recover");
+        }
+        if (saysItIsWhole && !isFenced) {
+            throw OldNodes.unfenced();
+        }
         Runnable succeed = () -> claim(exchange, predecessor, () -> endStandby(exchange, then));
         // From the claim on, a restore reads this cluster's archive, so that must already say that payments are
         // missing.
-        Consumer<Boolean> decided = recovers -> {
-            if (recovers) {
-                beginRecovery(exchange, succeed);
-            } else {
+        Runnable recover = () -> beginRecovery(exchange, isFenced, succeed);
+        oldNodes.check(exchange, body, () -> {
+            if (isKnownToLack || body.flag("recover")) {
+                recover.run();
+            } else if (body.flag("without_feeds")) {
                 succeed.run();
+            } else {
+                unarchived.find(exchange, isFenced, end, lacksPayments -> {
+                    if (lacksPayments == saysItIsWhole) {
+                        throw lacksPayments ? contradiction(end) : question(end);
+                    }
+                    (lacksPayments ? recover : succeed).run();
+                });
             }
-        };
-        if (isRecovering && body.has("recover") && !body.flag("recover")) {
-            throw body.invalid(
-                    "recover", "can't be false, since this archive is known to lack its cluster's last payments");
-        } else if (isRecovering || body.has("recover")) {
-            decided.accept(isRecovering || body.flag("recover"));
-        } else if (placement.settings().containsKey(StandbySetting.FROM_COPY)) {
-            throw new Problem(
-                    409,
-                    "may_be_copy",
-                    placement.settings().get(StandbySetting.FROM_COPY)
-                            + ". The old nodes may have gone on past its seal; run `tpay promote --recover`,"
-                            + " or `--no-recover` if it has all that they ever wrote, and they have stopped for good");
-        } else {
-            unarchived.find(exchange, decided);
-        }
+        });
     }
 
-    private static void beginRecovery(Exchange exchange, Runnable then) {
+    private static Problem question(String end) {
+        return new Problem(
+                409,
+                "end_unconfirmed",
+                end
+                        + ". Was the old cluster lost or taken over then? If so, run `tpay promote --no-recover`. If it may have gone on, as"
+                        + " when this store is a copy or a snapshot, run `tpay promote --recover`. Run either "
+                        + OldNodes.HOW_TO_FENCE);
+    }
+
+    private static Problem contradiction(String end) {
+        return new Problem(
+                409,
+                "payments_missing",
+                end + ", and a gateway's feed shows a payment that it lacks; run `tpay promote --recover`");
+    }
+
+    private static void beginRecovery(Exchange exchange, boolean isFenced, Runnable then) {
         LOG.warn("the archive may lack payments that its cluster made, so this one recovers them first");
-        new DirectoryWrites(exchange).revise("", StandbyPromotion::recoveryOf, then);
+        new DirectoryWrites(exchange)
+                .revise(
+                        "",
+                        standby -> {
+                            Map<String, String> changes = new TreeMap<>(recoveryOf(standby));
+                            if (StandbySetting.isOn(standby)) {
+                                changes.put(OldNodes.UNFENCED, isFenced ? "" : "yes");
+                            }
+                            return changes;
+                        },
+                        then);
     }
 
     private static Map<String, String> recoveryOf(Placement standby) {

@@ -25,15 +25,21 @@ final class UnarchivedPayments {
     private static final long GIVEN_UP_AFTER_MS = 30_000;
 
     private long firstAskedMs;
+    private boolean wasFenced;
     private long givenUpMs = Long.MIN_VALUE;
 
     /** By shard, for those that have judged those rows. A shard needn't do so again under its next leader. */
     private final Map<Integer, Boolean> verdicts = new ConcurrentHashMap<>();
 
-    /** It answers 503 until every row is judged that the feeds had when this node was first asked. */
-    void find(Exchange exchange, Consumer<Boolean> then) {
+    /**
+     * It answers 503 until every row is judged that the feeds had when this node was first asked.
+     *
+     * @param isFenced whether the old nodes can add no more rows. What was found before that doesn't count
+     * @param archiveEnd for the operator, who may have to decide without the feeds
+     */
+    void find(Exchange exchange, boolean isFenced, String archiveEnd, Consumer<Boolean> then) {
         long nowMs = exchange.reactor().loop().nowMs();
-        long askedForMs = askedForMs(nowMs);
+        long askedForMs = askedForMs(nowMs, isFenced);
         AllShards all = new AllShards(exchange);
         AtomicLong rowsTaken = new AtomicLong();
         Fanout.forEach(
@@ -56,8 +62,8 @@ final class UnarchivedPayments {
                 () -> {
                     if (!unjudged(all).isEmpty()) {
                         throw Problem.unavailable(
-                                "the gateways' feeds are being compared with the archive (at step %d.%d); if one is down, decide with `tpay promote --recover` or `--no-recover`"
-                                        .formatted(verdicts.size(), rowsTaken.get()));
+                                "the gateways' feeds are being compared with the archive (at step %d.%d); %s. If a feed is down, decide with `tpay promote --recover`, or `--no-recover --without-feeds`"
+                                        .formatted(verdicts.size(), rowsTaken.get(), archiveEnd));
                     }
                     then.accept(verdicts.containsValue(true));
                 });
@@ -77,8 +83,9 @@ final class UnarchivedPayments {
     }
 
     /** A promotion that was given up starts anew, since the feeds have gone on. */
-    private synchronized long askedForMs(long nowMs) {
-        if (nowMs >= givenUpMs) {
+    private synchronized long askedForMs(long nowMs, boolean isFenced) {
+        if (nowMs >= givenUpMs || isFenced != wasFenced) {
+            wasFenced = isFenced;
             firstAskedMs = nowMs;
             verdicts.clear();
         }

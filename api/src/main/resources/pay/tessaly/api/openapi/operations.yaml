@@ -179,8 +179,10 @@ calls:
     operationId: promote
     summary: Declare that a restored cluster is the live one
     description: >-
-      After a take-over it gets 503 until the gateways' feeds are read. It is then `live`, or `replaying` if the archive may lack payments.
-      A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted. A copy of the store, or one last written over ten minutes before the take-over, gets 409 `may_be_copy` without `recover`.
+      After a take-over it gets 503 until the gateways' feeds are read. It is then `replaying` if the archive lacks payments. Otherwise it gets 409 `end_unconfirmed`,
+      which names the archive's last write, until `recover` is given. To go `live` it needs `old_keys` or `old_nodes` too, and gets 409 `old_nodes_unfenced`,
+      `old_key_works` or `payments_missing` if it can't. A recovery needs one of those two before its resume, so repeat this call with it.
+      A drill gets 409 `drill`, and 409 `superseded` says that another take-over was promoted.
     body: Promotion
     bodiless: true
     answers: {200: Promoted}
@@ -407,7 +409,10 @@ schemas:
   Promotion:
     type: object
     properties:
-      recover: {type: boolean, description: 'Whether the archive may lack payments. If it is given, the feeds aren''t waited for.'}
+      recover: {type: boolean, description: Whether the old cluster may have gone on after the archive's last write.}
+      without_feeds: {type: boolean, description: Believe `recover` without reading the feeds.}
+      old_keys: {type: array, maxItems: 100, items: {type: string}, description: "The old cluster's gateway keys, which every gateway must refuse."}
+      old_nodes: {type: string, enum: [destroyed]}
   ArchiveProblem:
     type: object
     required: [node, detail]
@@ -488,6 +493,7 @@ schemas:
     properties:
       backup_taken_at: {$ref: Time}
       needs_gateways: {type: boolean, description: 'A gateway may have been added after the backup, so the recovery waits for their names.'}
+      old_nodes_unfenced: {type: boolean, description: 'After a take-over, the resume waits for a promotion with `old_keys` or `old_nodes`.'}
       payouts_wait: {type: boolean}
       rereading_shards: {type: integer, minimum: 0, description: "After the resume, the shards that still search for old operations that have failed. Payouts wait for them."}
       era: {type: string}
@@ -517,6 +523,8 @@ schemas:
     properties:
       era: {type: string}
       stage: {$ref: RecoveryStage}
+      last_write_at: {$ref: Time}
+      old_nodes_unfenced: {type: boolean}
   LostPayments:
     type: object
     required: [stage, booked, posting, overstated_count, overstated]

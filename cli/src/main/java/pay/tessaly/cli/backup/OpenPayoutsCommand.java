@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -22,7 +24,6 @@ import tools.jackson.databind.JsonNode;
             "It needs three facts that no gateway tells, and without which a balance could be paid twice."
         })
 public final class OpenPayoutsCommand extends RemoteCommand implements Callable<Integer> {
-    private static final String OLD_KEYS = "TPAY_OLD_GATEWAY_KEYS";
     private static final String RESTORE = "/v1/restore";
     private static final int REFERENCES_A_CALL = 20;
 
@@ -42,19 +43,12 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
                     "The reference of each payout and refund that the providers show as pending, one a line. It may be empty, and may have others too.")
     private Path pending;
 
-    @Option(
-            names = "--old-nodes-destroyed",
-            description = "No old node can ever start again. Otherwise " + OLD_KEYS
-                    + " must have their gateway keys, parted by spaces, and the gateways must refuse those.")
-    private boolean areDestroyed;
+    @Mixin
+    private OldNodesOption oldNodes;
 
     @Override
     public Integer call() throws InterruptedException {
-        String oldKeys = System.getenv().getOrDefault(OLD_KEYS, "").strip();
-        if (oldKeys.isEmpty() != areDestroyed) {
-            throw CommandFailure.misuse(
-                    "either set " + OLD_KEYS + " to the revoked gateway keys, or give --old-nodes-destroyed");
-        }
+        Map<String, Object> proof = oldNodes.required();
         List<String> references = readReferences(pending);
         if (remote().find(RESTORE).path("payouts_wait").asBoolean(false)) {
             remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
@@ -65,12 +59,7 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
                 remote().call("POST", RESTORE + "/pending", fields("references", some.isEmpty() ? null : some));
             }
         }
-        JsonNode answer = remote().call(
-                        "POST",
-                        RESTORE + "/payouts",
-                        areDestroyed
-                                ? fields("old_nodes", "destroyed")
-                                : fields("old_keys", List.of(oldKeys.split("\\s+", -1))));
+        JsonNode answer = remote().call("POST", RESTORE + "/payouts", proof);
         boolean isPaused = remote().get("/v1/intake").path("payouts").asString().equals("paused");
         output.say(
                 answer,

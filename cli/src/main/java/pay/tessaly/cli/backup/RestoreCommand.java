@@ -112,7 +112,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 placement.clusterName());
         listNodes(placement);
         System.out.println(takesOver ? """
-                Start each node on its folder, with the old nodes' secrets; don't run init. Then run `tpay promote`.""" : """
+                Replace the gateways' keys, unless the old nodes are destroyed.
+                Start each node on its folder, with the old nodes' other secrets; don't run init. Then run `tpay promote`.""" : """
                 Nodes that are started on these folders answer reads, move no money, and can't be promoted.
                 The same command fetches only what is new. Add --take-over to replace the cluster.""");
     }

@@ -46,9 +46,6 @@ public interface ObjectStore {
     /** Only those whose last parts sort after this text. A bucket then needn't go through the others. */
     CompletableFuture<List<String>> list(String folder, String after);
 
-    /** When the store took the object in, in a form of its own. A copy that is made object by object has another. Empty if it doesn't say. */
-    CompletableFuture<String> stamp(String name);
-
     /** Succeeds also if there is no such object. */
     CompletableFuture<Void> delete(String name);
 

@@ -3,7 +3,6 @@ package pay.tessaly.cluster.io;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -229,17 +228,6 @@ public final class BucketStore implements ObjectStore {
         return Stream.concat(
                 page.contents().stream().map(S3Object::key),
                 page.commonPrefixes().stream().map(CommonPrefix::prefix));
-    }
-
-    @Override
-    public CompletableFuture<String> stamp(String name) {
-        return call(
-                "list",
-                name,
-                s3 -> listed(s3, name)
-                        .map(S3Object::lastModified)
-                        .map(Instant::toString)
-                        .orElse(""));
     }
 
     @Override

@@ -132,16 +132,6 @@ public final class FolderStore implements ObjectStore {
         }
     }
 
-    /** No tool can copy the time at which a file's status last changed. */
-    @Override
-    public CompletableFuture<String> stamp(String name) {
-        return call(
-                "read",
-                name,
-                () -> unlessAbsent(name, () -> String.valueOf(Files.getAttribute(root.resolve(name), "unix:ctime")))
-                        .orElse(""));
-    }
-
     /** Until then a folder that has vanished is never made again, or uploads would go into the mount point of a lost volume. */
     @Override
     public void startAfresh(String folder) {

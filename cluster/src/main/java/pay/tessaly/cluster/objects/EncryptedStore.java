@@ -57,11 +57,6 @@ public final class EncryptedStore implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<String> stamp(String name) {
-        return store.stamp(name);
-    }
-
-    @Override
     public CompletableFuture<Void> delete(String name) {
         return store.delete(name);
     }

@@ -12,8 +12,8 @@ public final class StandbySetting {
     /** The value for a cluster that can never be promoted. */
     public static final String DRILL = "drill";
 
-    /** Why the take-over may have sealed only a copy of the store, whose seal the old nodes never see. Unset if nothing suggests that. */
-    public static final String FROM_COPY = "standby-from-copy";
+    /** The time of day at which a node of the old cluster last wrote to the store. Since V0_7. */
+    public static final String LAST_WRITE = "standby-last-write";
 
     private StandbySetting() {}
 
@@ -33,6 +33,12 @@ public final class StandbySetting {
     /** Only for a cluster that has a {@link #predecessor}. */
     public static long archivedUpToMs(Placement placement) {
         return Long.parseLong(placement.settings().getOrDefault(NAME, DRILL).split(" ", 2)[1]);
+    }
+
+    /** Only for a cluster that has a {@link #predecessor}. */
+    public static long lastWriteMs(Placement placement) {
+        String noted = placement.settings().get(LAST_WRITE);
+        return noted == null ? archivedUpToMs(placement) : Long.parseLong(noted);
     }
 
     /** Empty for a drill, and for a live cluster. */

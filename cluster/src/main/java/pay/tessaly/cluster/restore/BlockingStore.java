@@ -46,10 +46,6 @@ public final class BlockingStore {
         return new Call<>(() -> store.list(folder)).start();
     }
 
-    String stamp(String name) {
-        return join(new Call<>(() -> store.stamp(name)).start());
-    }
-
     /** Any copy that is there already counts, and makes it return false. */
     boolean putIfAbsent(String name, Encodable content) {
         byte[] bytes = content.toBytes();

@@ -3,7 +3,6 @@ package pay.tessaly.cluster.restore;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.StoredCut;
@@ -67,15 +66,15 @@ public record Source(
 
     /**
      * The time of day at which a node last wrote to it. Each renews its head every second, and an idle leader of release 0.5, which had
-     * none, added to its log every five minutes. Empty if it is known to lack its end.
+     * none, added to its log every five minutes. If it is known to lack its end, this is the time of what it has.
      */
-    public OptionalLong lastWrittenMs() {
+    public long lastWrittenMs() {
         return isComplete
-                ? OptionalLong.of(epoch.heads()
+                ? epoch.heads()
                         .mapToLong(LogObject::atMs)
                         .filter(atMs -> atMs > 0)
                         .max()
-                        .orElseGet(this::endMs))
-                : OptionalLong.empty();
+                        .orElseGet(this::endMs)
+                : endMs();
     }
 }

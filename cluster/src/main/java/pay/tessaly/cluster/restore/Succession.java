@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.archive.layout.Segment;
@@ -89,13 +88,6 @@ public final class Succession {
         if (store.putIfAbsent(old.names().opened(), opened)) {
             throw new RestoreException(ObjectStore.IGNORES_CONDITIONS);
         }
-    }
-
-    /** Whether the store shows that it isn't the one to which that cluster wrote. */
-    public boolean isCopy(ArchivedCluster old) {
-        return store.find(old.names().stamp(), Decoder::text)
-                .filter(noted -> !noted.equals(store.stamp(old.names().opened())))
-                .isPresent();
     }
 
     /** Returns once the old cluster can confirm nothing more, and start no write to the gateway. */

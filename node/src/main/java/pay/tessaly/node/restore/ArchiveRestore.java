@@ -1,6 +1,5 @@
 package pay.tessaly.node.restore;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +14,6 @@ import pay.tessaly.api.backup.RestoredSettings;
 import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.ObjectStore;
-import pay.tessaly.cluster.objects.StoreAddress;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
@@ -42,9 +40,6 @@ import pay.tessaly.node.ShardStates;
 public final class ArchiveRestore {
     /** A running cluster's new leader, split or deletion can spoil a reading. The next has little to fetch, and so is short. */
     private static final int MAX_READINGS = 8;
-
-    /** A take-over that begins later than this after the cluster's last write needs the operator's word that the cluster ended then. */
-    private static final long MAX_SILENCE_MS = 10 * 60_000;
 
     /**
      * @param settings the changes that the new cluster starts with
@@ -107,7 +102,6 @@ public final class ArchiveRestore {
      */
     public Copy takeOver(Disk work, long newClusterId, Runnable beforeSeal) {
         succession.requireConditionalWrites(cluster);
-        long begunMs = foreground.wallMs();
         var _ = untilSteady(() -> {
             Source source = source();
             try (Replay<OfflineShard> replay = open(source, work)) {
@@ -124,21 +118,9 @@ public final class ArchiveRestore {
         ArchiveSetting.Stage stage = old.stage().trails() ? ArchiveSetting.Stage.CATCHING_UP : ArchiveSetting.Stage.ON;
         copy.settings.putAll(
                 ArchiveMove.continuing(new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url)));
-        copy.settings.put(StandbySetting.FROM_COPY, whyItMayBeACopy(copy.source, begunMs));
+        copy.settings.put(StandbySetting.LAST_WRITE, Long.toString(copy.source.lastWrittenMs()));
         copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(old.clusterId(), copy.endMs));
         return copy;
-    }
-
-    /** Empty if nothing suggests that. A snapshot has the store's address and stamps, so only its age can give it away. */
-    private String whyItMayBeACopy(Source source, long begunMs) {
-        if (!StoreAddress.isSame(source.newest().url(), url) || succession.isCopy(cluster)) {
-            return "the store is a copy, or the old nodes used another address for it";
-        }
-        long writtenMs = source.lastWrittenMs().orElse(begunMs);
-        return begunMs - writtenMs > MAX_SILENCE_MS
-                ? "the store may be a snapshot, since nothing was written to it after "
-                        + Instant.ofEpochMilli(writtenMs)
-                : "";
     }
 
     /** A running cluster may spoil each such reading, which must not keep it from being taken over. */

@@ -55,7 +55,6 @@ public final class ArchiveControl {
     private @Nullable ArchiveSetting lastFoundWell;
     private long wellSinceMs;
     private boolean stepping;
-    private @Nullable StampKeeper stamps;
     private @Nullable CutPlan plan;
     private volatile @Nullable Cutter cutter;
 
@@ -158,11 +157,9 @@ public final class ArchiveControl {
 
     private void keepHouse(Uplink uplink) {
         int current = uplink.setting().epoch();
-        if (stamps == null || !sweepers.containsKey(current)) {
+        if (!sweepers.containsKey(current)) {
             sweepers.clear();
-            stamps = new StampKeeper(loop, uplink);
         }
-        stamps.tick();
         for (int epoch = uplink.setting().stage().protects() ? 1 : current; epoch <= current; epoch++) {
             sweepers.computeIfAbsent(
                             epoch,

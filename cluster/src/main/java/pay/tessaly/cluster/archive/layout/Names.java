@@ -14,7 +14,6 @@ import java.util.stream.Stream;
  *
  * <pre>
  * CLUSTER/opened                               {@link Mark}: shows a node that it has the right store
- * CLUSTER/stamp                                text: the store's stamp of that mark, as the cluster saw it
  * CLUSTER/sealed                               {@link Mark}: the cluster was replaced
  * CLUSTER/successor                            {@link Mark}: the cluster that was promoted in its place
  * CLUSTER/predecessor                          {@link Mark}: the cluster that it was restored from
@@ -65,10 +64,6 @@ public record Names(long clusterId) {
 
     public String opened() {
         return root() + "/opened";
-    }
-
-    public String stamp() {
-        return root() + "/stamp";
     }
 
     public String sealed() {

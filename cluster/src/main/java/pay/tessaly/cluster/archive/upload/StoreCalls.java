@@ -80,10 +80,6 @@ public final class StoreCalls {
         new Call<>(() -> store.get(name), 0, then).send();
     }
 
-    public void stamp(String name, Consumer<String> then) {
-        new Call<>(() -> store.stamp(name), 0, then).send();
-    }
-
     /** Empty if it is missing or damaged, or can't be read although the store answers other calls. */
     public void getIfIntact(String name, Consumer<Optional<byte[]>> then) {
         AtomicInteger reads = new AtomicInteger();

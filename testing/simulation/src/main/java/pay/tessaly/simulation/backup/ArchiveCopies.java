@@ -94,7 +94,7 @@ final class ArchiveCopies implements Copies {
             }
             ArchiveOperator operator = goBackTo(time.any(moments));
             operator.start(operator.takeOver(() -> {}), 3);
-            new RestoreSteps(world).require("promote", "{\"recover\": true}");
+            new RestoreSteps(world).require("promote", "{\"recover\": true, " + ArchiveOperator.OLD_NODES_GONE + '}');
         };
     }
 

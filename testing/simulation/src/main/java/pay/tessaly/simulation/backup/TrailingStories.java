@@ -141,9 +141,12 @@ public final class TrailingStories implements Scenario {
         world.gateway()
                 .onCall((caller, request) ->
                         Violation.unless(request.method().equals("GET"), "%s wrote to the gateway again", caller));
-        expect(operator.tryToPromote(), "stage", "replaying");
+        expect(operator.tryToPromote(ArchiveOperator.AS_WHOLE), "code", "payments_missing");
+        expect(operator.tryToPromote(""), "stage", "replaying");
         steps.await("can_resume");
         sale.run();
+        expect(client.await("POST", "/v1/restore/resume", "{}"), "code", "old_nodes_unfenced");
+        expect(operator.tryToPromote(), "stage", "replaying");
         steps.resume("{}");
         time.passMs(30_000);
         Reply balance = client.await("GET", "/v1/accounts/seller:a:payable?currency=USD", "");

@@ -21,6 +21,11 @@ public final class ArchiveOperator implements Foreground {
     /** Its name towards the store. */
     public static final String NAME = "the operator";
 
+    /** The stories say so even while old nodes run, so that the seal alone has to stop them. */
+    public static final String OLD_NODES_GONE = "\"old_nodes\": \"destroyed\"";
+
+    public static final String AS_WHOLE = "{\"recover\": false, " + OLD_NODES_GONE + '}';
+
     private static final long PATIENCE_MS = 120_000;
 
     /** The result of {@code tpay restore}. */
@@ -95,12 +100,17 @@ public final class ArchiveOperator implements Foreground {
         return fresh;
     }
 
+    /** It leaves the question of the archive's end unanswered. */
     public Reply tryToPromote() {
-        return world.client().await("POST", "/v1/restore/promote", "");
+        return tryToPromote("{" + OLD_NODES_GONE + '}');
+    }
+
+    public Reply tryToPromote(String body) {
+        return world.client().await("POST", "/v1/restore/promote", body);
     }
 
     public void promote() {
-        Reply reply = tryToPromote();
+        Reply reply = tryToPromote(AS_WHOLE);
         Violation.unless(reply.text("stage").equals("live"), "the promotion failed: %s", reply);
     }
 

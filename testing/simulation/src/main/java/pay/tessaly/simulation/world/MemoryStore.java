@@ -54,7 +54,6 @@ public final class MemoryStore {
     private boolean ignoresConditions;
     private long rangesRead;
     private boolean rangesHang;
-    private int copies;
     private int maxBytes = Integer.MAX_VALUE;
     private final Set<byte[]> unreadable = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -67,11 +66,10 @@ public final class MemoryStore {
         return objects;
     }
 
-    /** Another store takes its address, into which these objects were copied one by one. */
+    /** It goes back to these objects, as to a copy or a snapshot. */
     public void replaceByCopyOf(Map<String, byte[]> copied) {
         objects.clear();
         objects.putAll(copied);
-        copies++;
     }
 
     /** How many ranges have been asked for, which only readers of evicted history do. */
@@ -210,11 +208,6 @@ public final class MemoryStore {
                         client,
                         "listings",
                         () -> unlisted.test(folder) ? List.of() : namesIn(folder.isEmpty() ? "" : folder + '/', after));
-            }
-
-            @Override
-            public CompletableFuture<String> stamp(String name) {
-                return call(client, "listings", () -> objects.containsKey(name) ? "copy " + copies : "");
             }
 
             @Override

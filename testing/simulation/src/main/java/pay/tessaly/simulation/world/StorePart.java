@@ -33,11 +33,6 @@ record StorePart(ObjectStore whole, String prefix) implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<String> stamp(String name) {
-        return whole.stamp(prefix + name);
-    }
-
-    @Override
     public CompletableFuture<Void> delete(String name) {
         return whole.delete(prefix + name);
     }

@@ -2,93 +2,124 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.Map;
-import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
-import pay.tessaly.simulation.world.MemoryStore;
-import pay.tessaly.simulation.world.World;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Timeline;
 
-/** A take-over that seals a copy of the store, which the old nodes never read. */
-class CopiedArchiveTest {
-    @Test
-    void isNotPromotedAsIfItHadStoppedThem() {
-        Shop shop = new Shop();
-        World world = shop.world;
-        shop.call("PUT", Enabling.PATH, "{\"url\": \"" + MemoryStore.OTHER_URL + "\"}");
-        world.time().passMs(20_000);
-        shop.sell("c", "a");
-        world.store().objects().putAll(world.storeAt(MemoryStore.OTHER_URL).objects());
-        var operator = new ArchiveOperator(world);
-        operator.start(operator.takeOver(() -> {}), 3);
+/** A take-over that may have sealed only a snapshot of the store, which the old nodes never read. */
+class CopiedArchiveTest extends ArchivedShop {
+    @BeforeEach
+    void archiveASale() {
+        world.watchGateway();
+        restartAll();
+        time.passMs(15_000);
+        Enabling.atOnce(world);
+        sell(1);
+        time.passMs(5000);
+    }
 
-        assertThat(operator.tryToPromote().text("code")).isEqualTo("may_be_copy");
-        assertThat(shop.steps.require("promote", "{\"recover\": true}").text("stage"))
-                .isEqualTo("replaying");
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5000, 3_600_000})
+    void everyPromotionNamesTheLastWriteAndAsks(long laterMs) {
+        long snapshotMs = Timeline.EPOCH_MS + time.nowMs();
+        standByOnSnapshot(() -> shop.order("held", Shop.MANUAL, "a"), laterMs);
+
+        Reply question = operator.tryToPromote();
+
+        assertThat(question.text("code")).isEqualTo("end_unconfirmed");
+        String named = question.text("detail").replaceFirst(".* was at (\\S+Z).*", "$1");
+        assertThat(Instant.parse(named).toEpochMilli()).isBetween(snapshotMs - 2000, snapshotMs + 1000);
+        Reply promoted = operator.tryToPromote("{\"recover\": true}");
+        assertThat(promoted.text("stage")).isEqualTo("replaying");
+        assertThat(promoted.text("last_write_at")).isEqualTo(named);
     }
 
     @Test
-    void norIsOneAtTheSameAddress() {
-        Shop shop = new Shop();
-        World world = shop.world;
-        Enabling.atOnce(world);
-        shop.sell("c", "a");
-        var copy = Map.copyOf(world.store().objects());
-        shop.order("held", Shop.MANUAL, "a");
-        world.machines().forEach(Machine::destroy);
-        world.time().passMs(5000);
-        world.store().replaceByCopyOf(copy);
+    void noneIsLiveWhileTheOldKeyWorks() {
+        Runnable payOut = () -> {
+            world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
+            shop.payOut("a", "by-old", 1);
+            world.gateway().setWeather(Weather.INSTANT);
+        };
+        standByOnSnapshot(payOut, 5000);
 
-        var operator = new ArchiveOperator(world);
-        operator.start(operator.takeOver(() -> {}), 3);
-        assertThat(operator.tryToPromote().text("code")).isEqualTo("may_be_copy");
-    }
+        assertThat(operator.tryToPromote("{\"recover\": false}").text("code")).isEqualTo("old_nodes_unfenced");
+        assertThat(promote(false, CardGateway.KEY).text("code")).isEqualTo("old_key_works");
+        assertThat(promote(false, "mistyped").text("code")).isEqualTo("old_key_works");
 
-    @Test
-    void norIsASnapshotThatIsOverTenMinutesOld() {
-        Shop shop = new Shop();
-        World world = shop.world;
-        Enabling.atOnce(world);
-        world.time().passMs(5000);
-        var snapshot = new TreeMap<>(world.store().objects());
-        shop.order("held", Shop.MANUAL, "a");
-        world.machines().forEach(Machine::destroy);
-        world.time().passMs(601_000);
-        world.store().objects().clear();
-        world.store().objects().putAll(snapshot);
-        var operator = new ArchiveOperator(world);
-        operator.start(operator.takeOver(() -> {}), 3);
-
-        assertThat(operator.tryToPromote().text("detail")).contains("may be a snapshot");
-        assertThat(shop.steps.require("promote", "{\"recover\": true}").text("stage"))
-                .isEqualTo("replaying");
-    }
-
-    @Test
-    @ExpectedToFail(value = "take-over-from-copy-leaves-old-nodes-paying", withExceptions = AssertionError.class)
-    void norIsASnapshotOfItsVolume() {
-        Shop shop = new Shop();
-        World world = shop.world;
-        Enabling.atOnce(world);
-        shop.sell("c", "a");
-        world.time().passMs(5000);
-        // The one store plays the original first, and then the copy.
-        var copy = new TreeMap<>(world.store().objects());
-        world.gateway().setWeather(Weather.parse(Promotion.SLOW_BANK));
-        shop.payOut("a", "by-old", 1);
-        world.machines().forEach(Machine::destroy);
-        world.time().passMs(5000);
-        world.store().objects().clear();
-        world.store().objects().putAll(copy);
-        world.gateway().setWeather(Weather.INSTANT);
-        new ArchiveOperator(world).loseAllAndRestore();
-        shop.payOut("a", "by-new", 5);
-
+        assertThat(once("PUT", "/v1/sellers/a/payouts/by-new", "{\"currency\": \"USD\", \"amount\": 1000}")
+                        .status())
+                .isEqualTo(503);
         assertThat(shop.made(OperationType.PAYOUT)).hasSizeLessThan(2);
+    }
+
+    @Test
+    void itIsOnceThatIsRevoked() {
+        world.machines().forEach(Machine::destroy);
+        world.gateway().replaceKey();
+        loseAllAndStandBy();
+
+        assertThat(promote(false, CardGateway.KEY).text("stage")).isEqualTo("live");
+        assertThat(shop.payOut("a", "p", 5).text("status")).isEqualTo("paid");
+    }
+
+    @Test
+    void aRecoveryIsNotResumedBeforeThen() {
+        loseAllAndStandBy();
+        operator.tryToPromote("{\"recover\": true}");
+        shop.steps.await("can_resume");
+
+        assertThat(promote(true, CardGateway.KEY).text("code")).isEqualTo("old_key_works");
+        assertThat(shop.call("POST", "/v1/restore/resume", "{}").text("code")).isEqualTo("old_nodes_unfenced");
+
+        operator.tryToPromote();
+        assertThat(shop.steps.resumeSales("{}").text("stage")).isEqualTo("searching");
+    }
+
+    @Test
+    void aWrongAnswerIsRefusedIfAFeedExposesIt() {
+        standByOnSnapshot(() -> sell(1), 0);
+
+        assertThat(operator.tryToPromote(ArchiveOperator.AS_WHOLE).text("code")).isEqualTo("payments_missing");
+    }
+
+    @Test
+    void aFeedThatIsDownCanBeLeftOut() {
+        loseAllAndStandBy();
+        time.passMs(10_000);
+        world.gateway().intercept(_ -> new Response(503, Headers.JSON, new byte[0]));
+
+        assertThat(once("POST", "/v1/restore/promote", ArchiveOperator.AS_WHOLE).text("detail"))
+                .contains("last write was at", "--without-feeds");
+        assertThat(operator.tryToPromote(ArchiveOperator.AS_WHOLE.replace("{", "{\"without_feeds\": true, "))
+                        .text("stage"))
+                .isEqualTo("live");
+    }
+
+    /** The one store plays the original first, and then the snapshot. */
+    private void standByOnSnapshot(Runnable afterSnapshot, long laterMs) {
+        Map<String, byte[]> snapshot = Map.copyOf(store.objects());
+        afterSnapshot.run();
+        world.machines().forEach(Machine::destroy);
+        time.passMs(laterMs + 1000);
+        store.replaceByCopyOf(snapshot);
+        loseAllAndStandBy();
+    }
+
+    private Reply promote(boolean recovers, String oldKey) {
+        return operator.tryToPromote("{\"recover\": %b, \"old_keys\": [\"%s\"]}".formatted(recovers, oldKey));
     }
 }

@@ -37,7 +37,7 @@ class FlakyPromotionTest {
                                 && message.target() == 1 + time.nowMs() / 1000 % 48));
         time.passMs(5000);
 
-        assertThat(operator.tryToPromote().status()).isEqualTo(200);
+        assertThat(operator.tryToPromote(ArchiveOperator.AS_WHOLE).status()).isEqualTo(200);
     }
 
     @Test
@@ -45,6 +45,6 @@ class FlakyPromotionTest {
 
         world.store().fail(0.1);
 
-        assertThat(operator.tryToPromote().status()).isEqualTo(200);
+        assertThat(operator.tryToPromote(ArchiveOperator.AS_WHOLE).status()).isEqualTo(200);
     }
 }

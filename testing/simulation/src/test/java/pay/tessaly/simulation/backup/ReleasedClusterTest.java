@@ -69,13 +69,12 @@ class ReleasedClusterTest {
 
     @ParameterizedTest
     @MethodSource("releases")
-    void butAsksWhetherALateTakeOverIsOfASnapshot(Path release) throws IOException {
+    void butAsksWhetherItIsOfASnapshot(Path release) throws IOException {
         world.store().objects().putAll(open(release).in("archive"));
-        world.time().passMs(600_000);
         var operator = new ArchiveOperator(world);
         operator.start(operator.takeOver(() -> {}), 3);
 
-        assertThat(operator.tryToPromote().text("code")).isEqualTo("may_be_copy");
+        assertThat(operator.tryToPromote().text("code")).isEqualTo("end_unconfirmed");
     }
 
     /** The store is empty, since a backup has the evicted history too. */

@@ -488,7 +488,6 @@ class TroubledStoreTest extends ArchivedShop {
     }
 
     @Test
-    @ExpectedToFail("archive-tail-loss-is-unseen")
     void aStoreThatWentBackDoesNotPassForComplete() {
         Map<String, byte[]> earlier = Map.copyOf(store.objects());
         shop.order("held", Shop.MANUAL, "a");
@@ -496,6 +495,6 @@ class TroubledStoreTest extends ArchivedShop {
         store.objects().clear();
         store.objects().putAll(earlier);
         operator.start(operator.takeOver(() -> {}), 3);
-        assertThat(operator.tryToPromote().text("stage")).isNotEqualTo("live");
+        assertThat(operator.tryToPromote().text("code")).isEqualTo("end_unconfirmed");
     }
 }

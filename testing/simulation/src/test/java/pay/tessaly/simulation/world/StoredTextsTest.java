@@ -61,6 +61,7 @@ class StoredTextsTest {
             "POST /v1/restore/holds references",
             "POST /v1/restore/payouts old_keys",
             "POST /v1/restore/pending references",
+            "POST /v1/restore/promote old_keys",
             "POST /v1/stuck-calls/settle gateway_operation",
             "POST /v1/stuck-calls/settle reference",
             "PUT /v1/cluster/archive url",
