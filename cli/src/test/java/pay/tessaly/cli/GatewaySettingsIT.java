@@ -63,7 +63,7 @@ class GatewaySettingsIT {
             try (Tpay misled = cluster.runAt(url, node)) {
                 SmallCluster.await(
                         "n3 says why it isn't ready",
-                        () -> cluster.api(3).get("/readyz").text().contains("has another settlement feed"));
+                        () -> cluster.api(3).get("/readyz").text().contains("serves the account"));
                 for (int number = 0; number < 10; number++) {
                     cluster.complete(1, "beside-the-misled-" + number);
                 }

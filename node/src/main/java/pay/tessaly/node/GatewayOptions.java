@@ -12,10 +12,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.gateway.GatewayProfile;
-import pay.tessaly.engine.gateway.GatewayScheduler;
 import picocli.CommandLine.Option;
 
-/** What a gateway is declared to promise. A wrong flag throws {@link IllegalArgumentException} and names the cause. */
+/** How an operator weakens the profile that a gateway states. A wrong flag throws {@link IllegalArgumentException} and names the cause. */
 public final class GatewayOptions {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,6})([smhd])");
 
@@ -24,14 +23,13 @@ public final class GatewayOptions {
             defaultValue = "24h",
             paramLabel = "TIME",
             description =
-                    "How long the gateway remembers keys (default: ${DEFAULT-VALUE}, as its protocol says). Too long a time risks double charges.")
+                    "Count on the gateway to remember keys for at most this long, even if its profile says more (default: ${DEFAULT-VALUE}).")
     private String keyTtl;
 
     @Option(
             names = "--gateway-profile",
             paramLabel = "FILE",
-            description =
-                    "What the gateway's adapter promises, in JSON (default: the cluster's, or the protocol's standard).")
+            description = "Count on no more than this profile, in JSON, even if the gateway states more.")
     private @Nullable Path profileFile;
 
     /** Null if none is declared. */
@@ -52,7 +50,7 @@ public final class GatewayOptions {
                 .get("smhd".indexOf(parts.group(2)));
         long ttlMs = unit.toMillis(Long.parseLong(parts.group(1)));
         GatewayProfile profile = Objects.requireNonNullElse(profile(), GatewayProfile.STANDARD);
-        long leastMs = GatewayScheduler.MIN_KEY_TTL_MS + profile.extraWaitMs();
+        long leastMs = profile.leastKeyTtlMs();
         require(
                 ttlMs >= leastMs,
                 "--gateway-key-ttl must be at least %ds, since a request can be held up for %d"

@@ -12,6 +12,7 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.Budgets;
 import pay.tessaly.engine.admission.Lease;
 import pay.tessaly.engine.gateway.CallTimeouts;
+import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayFlags;
 import pay.tessaly.engine.gateway.GatewayHealth;
 import pay.tessaly.engine.gateway.GatewayLinks;
@@ -28,8 +29,6 @@ import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.TermsInForce;
 import pay.tessaly.engine.metrics.NodeMeters;
-import pay.tessaly.engine.query.JournalCaptures;
-import pay.tessaly.engine.query.OpenHolds;
 import pay.tessaly.engine.recovery.Standby;
 
 /** Puts together what one node needs for its gateways: for each a budget and a health, and for each reactor its clients. */
@@ -58,22 +57,16 @@ final class NodeGateways {
         budgets = new Budgets(first.loop(), first.view(), node.scatterGather(), self, this::declaredAt);
         node.scatterGather().offer(budgets);
         watch = config.node().clusterSettings() instanceof GatewaySettings settings
-                ? new GatewayWatch(
-                        settings,
-                        first,
-                        self,
-                        links,
-                        () -> on(first),
-                        new JournalCaptures(first, flags.urls().size()),
-                        new OpenHolds(first))
+                ? new GatewayWatch(settings, first, self, links, () -> on(first))
                 : null;
         first.loop().execute(() -> ProfileInForce.share(first, self, flags.profile()));
     }
 
     private static List<Lease> declaredIn(Placement placement) {
+        var accounts = new GatewayAccounts(placement.settings());
         return GatewayRoster.in(placement.settings()).all().stream()
                 .map(entry -> Lease.declared(
-                        entry.rates().all(),
+                        accounts.rateOf(entry),
                         entry.rates().refunds(),
                         entry.rates().payouts(),
                         placement.members().size()))

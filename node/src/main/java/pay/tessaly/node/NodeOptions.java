@@ -124,14 +124,6 @@ final class NodeOptions {
                     "After all nodes have stopped, start though the archive's store is down. Old copies of data folders then go unnoticed.")
     boolean startsWithoutArchive;
 
-    @Option(
-            names = "--confirm-gateway",
-            split = ",",
-            paramLabel = "NAME",
-            description =
-                    "Take a gateway's account for the cluster's, though it no longer shows one of the books' operations. /readyz gives the NAME.")
-    List<String> confirmedGateways = new ArrayList<>();
-
     @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")
     boolean accessLog;
 
@@ -159,10 +151,7 @@ final class NodeOptions {
                         NodeConfig.LOG_SEGMENT_BYTES,
                         NodeConfig.KEY_HASH_BITS,
                         GatewaySettings.of(
-                                gatewayUrls,
-                                declared.keyTtlMs(),
-                                System.getenv(SandboxRoutes.URL_VARIABLE) != null,
-                                confirmedGateways),
+                                gatewayUrls, declared.keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
                         FeatureLevel.LATEST),
                 adminKey(),
                 new GatewayFlags(

@@ -8,10 +8,10 @@ import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.engine.gateway.AccountReader;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.gateway.ProfileReading;
 import pay.tessaly.engine.gateway.UsedKeys;
 
 /**
@@ -81,22 +81,23 @@ record OldNodes(GatewayLinks links) {
     }
 
     private void requireRefused(Exchange exchange, GatewayEntry entry, String key, Runnable then) {
-        new AccountReader(exchange.reactor(), links)
-                .read(
-                        entry.withKey(links.seal().close(key)),
-                        reading -> exchange.run(() -> {
-                            if (reading.account() != null) {
-                                throw new Problem(
-                                        409,
-                                        "old_key_works",
-                                        "the gateway " + entry.name()
-                                                + " still takes an old key, so an old node could pay too; revoke it");
-                            }
-                            if (!reading.refusesKey()) {
-                                throw Problem.unavailable(
-                                        "the gateway " + entry.name() + " doesn't say whether it takes an old key");
-                            }
-                            then.run();
-                        }));
+        ProfileReading.take(
+                exchange.reactor(),
+                links,
+                entry.withKey(links.seal().close(key)),
+                reading -> exchange.run(() -> {
+                    if (reading instanceof ProfileReading.Served) {
+                        throw new Problem(
+                                409,
+                                "old_key_works",
+                                "the gateway " + entry.name()
+                                        + " still takes an old key, so an old node could pay too; revoke it");
+                    }
+                    if (reading != ProfileReading.None.KEY_REFUSED) {
+                        throw Problem.unavailable(
+                                "the gateway " + entry.name() + " doesn't say whether it takes an old key");
+                    }
+                    then.run();
+                }));
     }
 }

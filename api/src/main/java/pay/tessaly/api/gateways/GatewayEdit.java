@@ -3,6 +3,7 @@ package pay.tessaly.api.gateways;
 import java.net.InetAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewayRoster;
-import pay.tessaly.engine.gateway.GatewayScheduler;
+import pay.tessaly.engine.gateway.StatedProfile;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.WebUrls;
@@ -26,8 +27,8 @@ final class GatewayEdit {
             "url", "key", "webhook_secret", "state", "key_ttl_s", "profile", "rate", "refund_rate", "payout_rate");
     private static final int MAX_CHARS = 2000;
     private static final long USUAL_KEY_TTL_S = 24 * 3600;
-    private static final long MAX_KEY_TTL_S = 3650 * USUAL_KEY_TTL_S;
-    private static final int MAX_RATE = 100_000_000;
+    private static final long MAX_KEY_TTL_S = StatedProfile.MAX_KEY_TTL_MS / 1000;
+    private static final int MAX_RATE = StatedProfile.MAX_RATE;
 
     private final String name;
     private final Fields body;
@@ -103,7 +104,8 @@ final class GatewayEdit {
         GatewayEntry before = known == null ? blank(roster) : known;
         GatewayProfile profile = body.has("profile") ? profile() : before.profile();
         long keyTtlMs = 1000 * body.whole("key_ttl_s", 1, MAX_KEY_TTL_S, before.keyTtlMs() / 1000);
-        long leastMs = GatewayScheduler.MIN_KEY_TTL_MS + (profile == null ? 0 : profile.extraWaitMs());
+        long leastMs =
+                Objects.requireNonNullElse(profile, GatewayProfile.STANDARD).leastKeyTtlMs();
         if (keyTtlMs > 0 && keyTtlMs < leastMs) {
             throw body.invalid(
                     "key_ttl_s",
@@ -118,6 +120,7 @@ final class GatewayEdit {
                 sealed(body.has("webhook_secret") ? secret() : null, before.sealedSecret()),
                 keyTtlMs,
                 profile,
+                body.has("profile") || before.isProfileGiven(),
                 new GatewayEntry.Rates(
                         (int) body.whole("rate", 0, MAX_RATE, before.rates().all()),
                         (int) body.whole(
@@ -147,6 +150,7 @@ final class GatewayEdit {
                 "",
                 1000 * USUAL_KEY_TTL_S,
                 GatewayProfile.STANDARD,
+                false,
                 GatewayEntry.Rates.NONE);
     }
 

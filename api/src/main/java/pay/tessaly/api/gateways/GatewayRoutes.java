@@ -2,6 +2,7 @@ package pay.tessaly.api.gateways;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import pay.tessaly.api.SettingsRead;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -44,13 +46,15 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         GatewayEntry before = edit.subjectIn(roster);
         GatewayEntry after = edit.appliedTo(roster);
-        new SwapGuard(exchange, links).check(before, after, () -> {
+        var guard = new SwapGuard(exchange, links);
+        guard.check(before, after, () -> {
             if (before == null && !LaterGateways.mayBeAdded(exchange.placement())) {
                 askForBackup(exchange);
             } else if (before != null && Retirement.isDue(exchange.placement(), before, after)) {
-                new Retirement(exchange, before.place()).run(after.state(), () -> save(exchange, edit, before, true));
+                new Retirement(exchange, before.place())
+                        .run(after.state(), () -> save(exchange, edit, guard, before, true));
             } else {
-                save(exchange, edit, before, false);
+                save(exchange, edit, guard, before, false);
             }
         });
     }
@@ -73,7 +77,8 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
      * @param checked the entry that the accounts were compared with
      * @param isIdle whether a {@link Retirement} has just found no work at it
      */
-    private void save(Exchange exchange, GatewayEdit edit, @Nullable GatewayEntry checked, boolean isIdle) {
+    private void save(
+            Exchange exchange, GatewayEdit edit, SwapGuard guard, @Nullable GatewayEntry checked, boolean isIdle) {
         Function<Placement, Map<String, String>> changes = placement -> {
             GatewayRoster roster = GatewayRoster.of(placement);
             GatewayEntry now = edit.subjectIn(roster);
@@ -82,6 +87,7 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
                 throw Problem.unavailable("the gateway has changed meanwhile; send the request again");
             }
             Map<String, String> settings = new TreeMap<>(next.asSetting());
+            settings.putAll(guard.binding(placement, next));
             if (now == null) {
                 settings.putAll(LaterGateways.FROM_NOW_ON);
             } else {
@@ -142,8 +148,10 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
                 .writeBooleanProperty(
                         "needs_webhook_secret", entry.sealedSecret().equals(GatewayEntry.DISTRUSTED))
                 .writeNumberProperty("key_ttl_s", terms.keyTtlMs() / 1000);
+        GatewayAccounts accounts = GatewayAccounts.of(exchange.placement());
+        Json.optional(json, "account", Objects.requireNonNullElse(accounts.accountAt(entry.place()), ""));
         terms.profile().write("profile", json);
-        writeRate("rate", entry.rates().all(), json);
+        writeRate("rate", accounts.rateOf(entry), json);
         writeRate("refund_rate", entry.rates().refunds(), json);
         writeRate("payout_rate", entry.rates().payouts(), json);
         String problem = gateways.apply(reactor)

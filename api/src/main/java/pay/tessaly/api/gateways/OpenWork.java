@@ -6,7 +6,6 @@ import pay.tessaly.api.Fanout;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.engine.part.AnyPast;
 import pay.tessaly.engine.part.Coverage;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -18,11 +17,9 @@ final class OpenWork {
     private final Placement placement;
     private final int place;
     private final Consumer<String> ifFound;
-    private final boolean takesAnyPast;
     private boolean isFound;
 
-    private OpenWork(Exchange exchange, int place, boolean takesAnyPast, Consumer<String> ifFound) {
-        this.takesAnyPast = takesAnyPast;
+    private OpenWork(Exchange exchange, int place, Consumer<String> ifFound) {
         this.exchange = exchange;
         placement = exchange.placement();
         this.place = place;
@@ -30,8 +27,8 @@ final class OpenWork {
     }
 
     /** @param ifFound gets the saga's key */
-    static void find(Exchange exchange, int place, boolean takesAnyPast, Runnable ifNone, Consumer<String> ifFound) {
-        OpenWork search = new OpenWork(exchange, place, takesAnyPast, ifFound);
+    static void find(Exchange exchange, int place, Runnable ifNone, Consumer<String> ifFound) {
+        OpenWork search = new OpenWork(exchange, place, ifFound);
         Fanout.forEach(
                 ShardKinds.shards(search.placement),
                 (shard, done) -> search.ask(shard, DeadlineIndex.NO_PAGE, done),
@@ -40,7 +37,7 @@ final class OpenWork {
 
     private void ask(Shard shard, long page, Runnable done) {
         Encodable query = Coverage.of(placement, new Query.OpenAt(place, page));
-        exchange.read(shard, takesAnyPast ? AnyPast.of(placement, query) : query, answer -> {
+        exchange.read(shard, query, answer -> {
             String saga = answer.text();
             long next = answer.number();
             if (isFound || exchange.isAnswered()) {

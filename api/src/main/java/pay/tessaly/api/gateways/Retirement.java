@@ -112,7 +112,6 @@ record Retirement(Exchange exchange, int place) {
             OpenWork.find(
                     exchange,
                     place,
-                    /* takesAnyPast= */ false,
                     ifNone,
                     saga -> ifFound.accept(inUse("the payment " + saga
                             + " is still open at this gateway; let it drain, and then retire it")));

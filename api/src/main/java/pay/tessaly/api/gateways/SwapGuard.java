@@ -1,23 +1,33 @@
 package pay.tessaly.api.gateways;
 
-import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
-import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
-import pay.tessaly.engine.gateway.AccountReader;
-import pay.tessaly.engine.gateway.AccountReader.Account;
-import pay.tessaly.engine.gateway.AccountReader.Reading;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
-import pay.tessaly.engine.query.OpenHolds;
+import pay.tessaly.engine.gateway.ProfileReading;
+import pay.tessaly.engine.gateway.StatedProfile;
+import pay.tessaly.engine.legacy.RecordedIdentity;
 import pay.tessaly.engine.recovery.LaterGateways;
-import pay.tessaly.money.saga.Saga;
 
 /** Lets a gateway's address or key change only within its account, and gives no account two names. Either could move money twice. */
-record SwapGuard(Exchange exchange, GatewayLinks links) {
+final class SwapGuard {
+    private final Exchange exchange;
+    private final GatewayLinks links;
+
+    /** Null unless the request has read it. */
+    private @Nullable StatedProfile stated;
+
+    SwapGuard(Exchange exchange, GatewayLinks links) {
+        this.exchange = exchange;
+        this.links = links;
+    }
+
     /** @param before null for a new gateway */
     void check(@Nullable GatewayEntry before, GatewayEntry after, Runnable then) {
         if (after.state() == GatewayEntry.State.CLOSED && (before == null || before.state() != after.state())) {
@@ -28,9 +38,7 @@ record SwapGuard(Exchange exchange, GatewayLinks links) {
                         "only a retired gateway can be closed, and during a restore only one that was retired in the backup");
             }
             read(after, reading -> {
-                Account found = reading.account();
-                Account own = accounts().recordedAt(before.place());
-                if (found != null && (!own.isKnown() || own.mayBe(found))) {
+                if (isStillOpen(before, reading)) {
                     throw new Problem(
                             409,
                             "account_open",
@@ -43,135 +51,98 @@ record SwapGuard(Exchange exchange, GatewayLinks links) {
         }
     }
 
+    /** A second name for an account can be closed, since a restore searches the account under its first. */
+    private boolean isStillOpen(GatewayEntry gateway, ProfileReading reading) {
+        GatewayAccounts accounts = GatewayAccounts.of(exchange.placement());
+        String own = accounts.accountAt(gateway.place());
+        return switch (reading) {
+            case ProfileReading.Served(StatedProfile found) ->
+                own == null
+                        ? accounts.otherNameOf(found.account(), gateway.place()).isEmpty()
+                        : own.equals(found.account());
+            case ProfileReading.Missing _, ProfileReading.None _ -> false;
+        };
+    }
+
     private void checkAccount(@Nullable GatewayEntry before, GatewayEntry after, Runnable then) {
         if (before != null && links.leadAlike(before, after)) {
             then.run();
             return;
         }
-        othersThan(after).forEach(other -> refuseIfTwin(other, links.leadAlike(other, after)));
+        // One from an earlier release may not be bound yet.
+        GatewayRoster.of(exchange.placement()).all().stream()
+                .filter(other -> other.place() != after.place() && links.leadAlike(other, after))
+                .findFirst()
+                .ifPresent(SwapGuard::refuseTwin);
         read(after, reading -> {
-            Account found = reading.account();
-            Runnable ifItMayChange = () -> requireNoTwin(after, found, then);
-            if (reading.refusesKey()) {
-                throw Problem.invalid("key", "is refused by the gateway");
-            } else if (before == null) {
-                ifItMayChange.run();
-            } else if (accounts().recordedAt(before.place()).isKnown()) {
-                requireSame(accounts().recordedAt(before.place()), reading);
-                ifItMayChange.run();
+            if (before == null && reading == ProfileReading.None.OUTAGE) {
+                // It gets no call until it has answered, and the nodes have bound it.
+                then.run();
+                return;
+            }
+            StatedProfile found = require(reading);
+            stated = found;
+            boolean isUnbound = !binding(exchange.placement(), after).isEmpty();
+            if (before != null && isUnbound) {
+                RecordedIdentity.compare(
+                        exchange.reactor(),
+                        links,
+                        after,
+                        found.account(),
+                        verdict -> exchange.run(() -> goOnIfItFits(verdict, then)));
             } else {
-                read(before, old -> compare(before, old, after, reading, ifItMayChange));
+                then.run();
             }
         });
     }
 
-    /** For a gateway with no mark on record. If nothing has settled there, only its holds tell it from another. */
-    private void compare(GatewayEntry before, Reading old, GatewayEntry after, Reading reading, Runnable then) {
-        Account own = old.account();
-        if (own != null && own.isKnown()) {
-            requireSame(own, reading);
-            then.run();
-            return;
-        }
-        if (old.refusesKey() && GatewayLinks.isSame(links.urlOf(before), links.urlOf(after))) {
-            // An authorization that was never answered can't end without another key.
-            new OpenHolds(exchange.reactor())
-                    .only(hold -> !hold.id().isEmpty())
-                    .find(
-                            before.place(),
-                            found -> exchange.run(() -> found.ifPresentOrElse(
-                                    hold -> requireHold(
-                                            after, reading, hold.ref().owner(), then),
-                                    then)),
-                            () -> exchange.run(() -> {
-                                throw Problem.unavailable("a shard has yet to say what is open at this gateway");
-                            }));
-            return;
-        }
-        OpenWork.find(
-                exchange,
-                before.place(),
-                /* takesAnyPast= */ true,
-                then,
-                saga -> requireHold(after, reading, saga, then));
+    private static StatedProfile require(ProfileReading reading) {
+        return switch (reading) {
+            case ProfileReading.Served(StatedProfile found) -> found;
+            case ProfileReading.Missing missing -> throw Problem.invalid("url", missing.advice());
+            case ProfileReading.None.KEY_REFUSED -> throw Problem.invalid("key", "is refused by the gateway");
+            case ProfileReading.None.OUTAGE ->
+                throw Problem.unavailable("no profile answers at this url, so nothing shows which account it is");
+        };
     }
 
-    private void requireHold(GatewayEntry after, Reading reading, String saga, Runnable then) {
-        requireRead(reading);
-        accounts()
-                .findHold(
-                        after,
-                        Saga.hasOwner(saga) ? Saga.ownerOf(saga) : saga,
-                        isShown -> exchange.run(() -> {
-                            if (!isShown) {
-                                throw new Problem(
-                                        409,
-                                        "other_account",
-                                        "nothing has settled at this gateway yet, and this url and key don't show the open payment "
-                                                + saga);
-                            }
-                            then.run();
-                        }));
+    private static void goOnIfItFits(RecordedIdentity.Verdict verdict, Runnable then) {
+        if (!verdict.isKnown()) {
+            throw Problem.unavailable("nothing shows yet that this url and key lead to the gateway's account");
+        }
+        if (!verdict.fits()) {
+            throw new Problem(409, "other_account", "this url " + verdict.why());
+        }
+        then.run();
     }
 
-    private static void requireSame(Account own, Reading reading) {
-        if (!own.mayBe(requireRead(reading))) {
+    /**
+     * The settings that bind the gateway to the account that it has stated, unless it is bound already. They are saved with its entry.
+     *
+     * @throws Problem if the gateway is bound to another account, or the account to another gateway
+     */
+    Map<String, String> binding(Placement placement, GatewayEntry gateway) {
+        if (stated == null) {
+            return Map.of();
+        }
+        GatewayAccounts accounts = GatewayAccounts.of(placement);
+        String own = accounts.accountAt(gateway.place());
+        if (own != null && !own.equals(stated.account())) {
             throw new Problem(
                     409,
                     "other_account",
-                    "this url and key lead to another settlement feed than the gateway's; add that account under a new name");
+                    "this url and key lead to the account %s, and the gateway's is %s; add that account under a new name"
+                            .formatted(stated.account(), own));
         }
+        accounts.otherNameOf(stated.account(), gateway.place()).ifPresent(SwapGuard::refuseTwin);
+        return own == null ? GatewayAccounts.binding(gateway.place(), stated) : Map.of();
     }
 
-    private static Account requireRead(Reading reading) {
-        Account found = reading.account();
-        if (found == null) {
-            throw Problem.unavailable(
-                    "no settlement feed answers at this url, so nothing shows that it is the same account");
-        }
-        return found;
+    private static void refuseTwin(GatewayEntry other) {
+        throw new Problem(409, "same_account", "this account is already the gateway " + other.name());
     }
 
-    /** A mark goes on record only some seconds after the first row, so a gateway that has none is asked. */
-    private void requireNoTwin(GatewayEntry entry, @Nullable Account found, Runnable then) {
-        if (found == null || !found.isKnown()) {
-            then.run();
-            return;
-        }
-        Fanout.forEach(
-                othersThan(entry),
-                (other, done) -> {
-                    Account recorded = accounts().recordedAt(other.place());
-                    refuseIfTwin(other, found.isSurely(recorded));
-                    if (recorded.reference().isEmpty()) {
-                        read(other, reading -> {
-                            refuseIfTwin(other, found.isSurely(reading.account()));
-                            done.run();
-                        });
-                    } else {
-                        done.run();
-                    }
-                },
-                then);
-    }
-
-    private List<GatewayEntry> othersThan(GatewayEntry entry) {
-        return GatewayRoster.of(exchange.placement()).all().stream()
-                .filter(other -> other.place() != entry.place())
-                .toList();
-    }
-
-    private static void refuseIfTwin(GatewayEntry other, boolean isSameAccount) {
-        if (isSameAccount) {
-            throw new Problem(409, "same_account", "this account is already the gateway " + other.name());
-        }
-    }
-
-    private void read(GatewayEntry entry, Consumer<Reading> then) {
-        accounts().read(entry, reading -> exchange.run(() -> then.accept(reading)));
-    }
-
-    private AccountReader accounts() {
-        return new AccountReader(exchange.reactor(), links);
+    private void read(GatewayEntry entry, Consumer<ProfileReading> then) {
+        ProfileReading.take(exchange.reactor(), links, entry, reading -> exchange.run(() -> then.accept(reading)));
     }
 }

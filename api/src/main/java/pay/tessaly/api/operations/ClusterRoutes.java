@@ -11,6 +11,7 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.directory.ClusterStatus;
 import pay.tessaly.cluster.directory.Founding;
@@ -24,6 +25,8 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.SilentZones;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
+import pay.tessaly.engine.gateway.GatewayAccounts;
+import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -199,11 +202,24 @@ public final class ClusterRoutes {
                         .writeStringProperty("detail", failure.detail()));
     }
 
+    private static void showLevel(Placement placement, JsonBuffer json) {
+        FeatureLevel level = placement.featureLevel();
+        json.writeStringProperty("feature_level", level.release());
+        if (!level.atLeast(FeatureLevel.V0_7)) {
+            json.writePOJOProperty(
+                    "upgrade_awaits_gateways",
+                    GatewayAccounts.of(placement).unbound().stream()
+                            .map(GatewayEntry::name)
+                            .toList());
+        }
+    }
+
     private static void show(ClusterStatus status, JsonBuffer json) {
         Placement placement = status.placement();
         int[] leaders = status.leaders();
         json.writeStringProperty("cluster", placement.clusterName())
                 .writeNumberProperty("version", placement.version());
+        showLevel(placement, json);
         showTolerance(placement, json);
         LeaderZoneRoutes.show(LeaderZones.of(placement), "leader_zone", json);
         json.writePOJOProperty("silent_zones", SilentZones.of(placement.members(), status.alive()::containsKey));

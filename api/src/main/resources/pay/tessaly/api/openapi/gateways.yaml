@@ -31,16 +31,16 @@ schemas:
       lists_captures: {type: boolean}
       promises_bounds: {type: boolean}
       closes_keys: {type: boolean}
-      failure_rows: {type: boolean}
+      failure_rows: {type: boolean, description: It is ignored.}
   GatewayRequest:
     type: object
-    description: A new gateway needs url, key and webhook_secret.
+    description: A new gateway needs url, key and webhook_secret, and must serve its profile. The other fields can only weaken that.
     properties:
       url: {type: string, maxLength: 2000}
       key: {type: string, minLength: 1, maxLength: 2000}
       webhook_secret: {type: string, maxLength: 2000, description: whsec_ and then its bytes in base64.}
       state: {$ref: GatewayState}
-      key_ttl_s: {type: integer, minimum: 40, description: How long it remembers an idempotency key. The default is 86400.}
+      key_ttl_s: {type: integer, minimum: 40, description: The longest that it is trusted to remember a key. Its profile may state less. The default is 86400.}
       profile: {$ref: GatewayProfile}
       rate: {type: integer, minimum: 0, maximum: 100000000, description: The requests a second that it takes from the whole cluster. 0 declares none.}
       refund_rate: {type: integer, minimum: 0, maximum: 100000000, description: The refunds a second that it takes. They also count towards rate. 0 declares none.}
@@ -55,6 +55,7 @@ schemas:
       url: {type: string}
       takes_plain_orders: {type: boolean, description: It is one of --gateway.}
       needs_webhook_secret: {type: boolean, description: A restore from a backup has withdrawn its secret.}
+      account: {type: string, description: The provider's account that it is bound to. It is missing until the gateway has served a profile.}
       key_ttl_s: {type: integer}
       profile: {$ref: GatewayProfile}
       rate: {type: integer}

@@ -306,6 +306,8 @@ schemas:
       from_directory: {type: boolean, description: 'False while the directory is down. The nodes were then asked themselves, and the placement is the last that this one knows.'}
       cluster: {type: string}
       version: {$ref: Version}
+      feature_level: {type: string, description: 'The release whose formats and rules are in force, such as 0.7.'}
+      upgrade_awaits_gateways: {type: array, items: {$ref: Id}, description: The level stays below 0.7 until each of these has stated its account or is closed.}
       replicas: {type: integer}
       directory_replicas: {type: integer}
       survives: {$ref: FaultTolerance}

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -83,7 +82,6 @@ final class Matching {
     private final RowTicker ticker;
 
     private Consumer<OperationRef> onOpenSaga = _ -> {};
-    private TwinFeeds twins;
     private long turnMs;
     private long straggleAfterMs = STRAGGLE_AFTER_MS;
     private long matched;
@@ -122,7 +120,6 @@ final class Matching {
         proposals = new Proposals(state, propose);
         this.others = others;
         keys = new MatchKeys(references, founded, books);
-        twins = new TwinFeeds(List::of, keys, cursors);
         rows = new WaitingRows(keys);
         records = new WaitingRecords(history, keys);
         ticker = new RowTicker(new TickedRows(history), proposals);
@@ -148,10 +145,6 @@ final class Matching {
     void standBy(Consumer<OperationRef> listener) {
         straggleAfterMs = 0;
         onOpenSaga = listener;
-    }
-
-    void nameAccountsBy(IntFunction<List<Integer>> names) {
-        twins = new TwinFeeds(names, keys, cursors);
     }
 
     List<FeedCursor> cursors() {
@@ -417,11 +410,6 @@ final class Matching {
         if (record != null) {
             return reportOnceScanned(straggler, ref, record);
         }
-        boolean isBooked = twins.isBookedUnderOtherName(straggler.row, history);
-        if (isBooked || (fact.type().isStandalone() && !twins.isFirst(gateway))) {
-            changed |= isBooked;
-            return isBooked;
-        }
         Books.Fit fit =
                 fact.type().isStandalone() ? Books.Fit.NOW : ref == null ? Books.Fit.NEVER : books.fit(fact, ref);
         if (fit == Books.Fit.NOW) {
@@ -506,10 +494,6 @@ final class Matching {
             return false;
         }
         Settlements.Row row = straggler.row;
-        if (twins.isEcho(row, ref)) {
-            changed = true;
-            return true;
-        }
         if (ref != null && state.failureRows().isLackingFor(row.movement(), ref)) {
             straggler.declinedMs = Math.min(straggler.declinedMs, turnMs);
             return isOverdue(straggler, straggler.declinedMs)

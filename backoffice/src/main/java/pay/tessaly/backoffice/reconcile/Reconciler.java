@@ -23,7 +23,6 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
-import pay.tessaly.engine.gateway.AccountReader;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.metrics.Metric;
@@ -111,7 +110,6 @@ final class Reconciler implements Duty {
         courier =
                 new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
         matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
-        matching.nameAccountsBy(place -> AccountReader.namesOf(reactor.view().newest(), place));
         rollback = new RollbackCheck(
                 leader,
                 reactor.loop(),

@@ -32,11 +32,6 @@ public final class LocalCluster implements Closeable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_GRACE = Duration.ofSeconds(30);
     private static final int SEED_NODES = 3;
-    private static final String PROFILE_FILE = "gateway-profile.json";
-    private static final String SIMULATOR_PROFILE = """
-            {"held_up_ms": 30000, "search_lag_ms": 2000, "lists_captures": true, "promises_bounds": true,
-             "closes_keys": true, "failure_rows": true}
-            """;
 
     private final Spec spec;
     private final @Nullable Authority authority;
@@ -104,9 +99,6 @@ public final class LocalCluster implements Closeable {
         this.extras = extras;
         this.spec = spec;
         Files.createDirectories(spec.folder());
-        if (spec.lasting()) {
-            Files.writeString(spec.folder().resolve(PROFILE_FILE), SIMULATOR_PROFILE);
-        }
         authority = tls ? new Authority(spec.folder().resolve("certs")) : null;
         if (authority != null) {
             Trust.add(authority.certificateFile());
@@ -239,9 +231,6 @@ public final class LocalCluster implements Closeable {
                 "--join=" + commaList(SEED_NODES, this::advertised),
                 "--gateway=" + gatewayUrl(),
                 "--gateway-key-ttl=" + keyTtl()));
-        if (spec.lasting()) {
-            arguments.add("--gateway-profile=" + spec.folder().resolve(PROFILE_FILE));
-        }
         Extras more = extras.apply(index);
         arguments.addAll(more.arguments());
         Map<String, String> environment = new HashMap<>(spec.secrets().environment());

@@ -113,6 +113,12 @@ public record ClusterReport(JsonNode json) {
         }
         new Survival(json).describe().ifPresent(line -> out.println(line + marginNow()));
         out.println(archive);
+        for (String gateway : texts(json.path("upgrade_awaits_gateways"))) {
+            out.printf(
+                    "The cluster stays at the feature level of %s until the gateway %s has stated its account at"
+                            + " GET /v1/profile. `tpay gateways` shows what is wrong with it.%n",
+                    json.path("feature_level").asString(), gateway);
+        }
         printSome(nodes().flatMap(ClusterReport::failingChecks).toList(), out);
         List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || isChanging(shard))
                 .sorted(Comparator.comparing(shard -> shard.has("leader")))

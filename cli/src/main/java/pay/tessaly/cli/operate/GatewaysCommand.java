@@ -33,10 +33,13 @@ public final class GatewaysCommand extends RemoteCommand {
             @Option(
                             names = "--key-ttl",
                             paramLabel = "SECONDS",
-                            description = "How long it remembers keys. Default: 86400.")
+                            description = "Count on it to remember keys for at most this long. Default: 86400.")
                     @Nullable
                     Long keyTtlS,
-            @Option(names = "--profile", paramLabel = "FILE", description = "What its adapter promises, in JSON.")
+            @Option(
+                            names = "--profile",
+                            paramLabel = "FILE",
+                            description = "Count on no more than this profile, in JSON.")
                     @Nullable
                     Path profile,
             @Option(

@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Dismissal;
+import pay.tessaly.cluster.placement.ClusterSettings;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -22,6 +23,7 @@ final class Heartbeats {
     private final Reactor reactor;
     private final Member self;
     private final FeatureLevel newestLevel;
+    private final ClusterSettings settings;
     private final BooleanSupplier leaving;
     private final LeaseRenewal renewal;
     private final Supplier<List<Sighting>> sightings;
@@ -36,6 +38,7 @@ final class Heartbeats {
             Reactor reactor,
             Member self,
             FeatureLevel newestLevel,
+            ClusterSettings settings,
             BooleanSupplier leaving,
             LeaseRenewal renewal,
             Supplier<List<Sighting>> sightings) {
@@ -43,6 +46,7 @@ final class Heartbeats {
         this.reactor = reactor;
         this.self = self;
         this.newestLevel = newestLevel;
+        this.settings = settings;
         this.leaving = leaving;
         this.renewal = renewal;
         tenure = new Tenure(self.name());
@@ -67,9 +71,7 @@ final class Heartbeats {
                     leaving.getAsBoolean(),
                     leadersDigest,
                     List.copyOf(reactor.view().replicas().values()),
-                    new Build(
-                            newestLevel,
-                            reactor.view().placement().level().required().orLater(newestLevel.floor())),
+                    build(reactor.view().placement()),
                     reactor.view().health().report(),
                     mayJoin,
                     sightings.get());
@@ -120,5 +122,12 @@ final class Heartbeats {
             mayJoin();
             renewal.onDirectory(version, askedMs);
         }
+    }
+
+    /** It holds the cluster's level back by claiming no more than the settings allow. */
+    private Build build(Placement placement) {
+        FeatureLevel required = placement.level().required().orLater(newestLevel.floor());
+        FeatureLevel allowed = settings.highestLevel(placement).orLater(required);
+        return new Build(allowed.atLeast(newestLevel) ? newestLevel : allowed, required);
     }
 }

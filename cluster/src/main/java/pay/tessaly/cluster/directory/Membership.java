@@ -111,7 +111,7 @@ public final class Membership {
         reach = new SettingsReach(reactor, self, this::ping);
         folders = new FolderWitness(reactor, self.name(), disk, worker, this::send);
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
-        heartbeats = new Heartbeats(reactor, self, newestLevel, leaving, renewal, this::takeSightings);
+        heartbeats = new Heartbeats(reactor, self, newestLevel, clusterSettings, leaving, renewal, this::takeSightings);
         peers = new GossipPeers(List.of(self.address()), 0);
         Decoder file = Format.NODE.read(disk, FILE);
         if (file != null) {

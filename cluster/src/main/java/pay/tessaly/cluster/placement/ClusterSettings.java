@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.placement;
 
 import java.util.Map;
+import pay.tessaly.base.FeatureLevel;
 
 /** What the founder fixes for good, and every node must then be set up to match. */
 public interface ClusterSettings {
@@ -19,4 +20,9 @@ public interface ClusterSettings {
 
     /** @throws IllegalArgumentException if this node mustn't take part in a cluster with these settings */
     void check(Map<String, String> clusterSettings);
+
+    /** The level that the cluster mustn't rise above for now, whatever its nodes run. */
+    default FeatureLevel highestLevel(Placement placement) {
+        return FeatureLevel.LATEST;
+    }
 }

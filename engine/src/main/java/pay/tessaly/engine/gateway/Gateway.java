@@ -35,9 +35,6 @@ public interface Gateway {
      */
     void closeKey(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
 
-    /** Closes a key that no payment can have, and tells whether the adapter has that call. If the answer shows neither, it tells nothing. */
-    void tryClosing(Consumer<Boolean> then);
-
     /** Like {@link #search}. It also gives the ids of all the call's operations that succeeded, or await a shopper's challenge. */
     void searchAll(GatewayCall call, BiConsumer<GatewayResult, List<String>> then);
 

@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
  * @param sealedKey empty for {@code TPAY_GATEWAY_KEY}
  * @param sealedSecret signs its callbacks. Empty for the cluster's secret, and {@link #DISTRUSTED} for none
  * @param keyTtlMs 0 for the node's own
+ * @param isProfileGiven an operator gave it. One that is added without is stored with the standard profile, which release 0.6 then goes by
  */
 public record GatewayEntry(
         int place,
@@ -26,6 +27,7 @@ public record GatewayEntry(
         String sealedSecret,
         long keyTtlMs,
         @Nullable GatewayProfile profile,
+        boolean isProfileGiven,
         Rates rates) {
     public static final String PREFIX = "gateway/";
     public static final String DISTRUSTED = "?";
@@ -48,7 +50,7 @@ public record GatewayEntry(
 
     /** One of {@code --gateway} that nobody has said anything else of. */
     public static GatewayEntry ofFlag(int place) {
-        return new GatewayEntry(place, usualName(place), State.ACTIVE, "", "", "", 0, null, Rates.NONE);
+        return new GatewayEntry(place, usualName(place), State.ACTIVE, "", "", "", 0, null, false, Rates.NONE);
     }
 
     static String usualName(int place) {
@@ -68,16 +70,25 @@ public record GatewayEntry(
     }
 
     public GatewayEntry withKey(String sealed) {
-        return new GatewayEntry(place, name, state, url, sealed, sealedSecret, keyTtlMs, profile, rates);
+        return new GatewayEntry(
+                place, name, state, url, sealed, sealedSecret, keyTtlMs, profile, isProfileGiven, rates);
     }
 
     public GatewayEntry in(State other) {
-        return new GatewayEntry(place, name, other, url, sealedKey, sealedSecret, keyTtlMs, profile, rates);
+        return new GatewayEntry(
+                place, name, other, url, sealedKey, sealedSecret, keyTtlMs, profile, isProfileGiven, rates);
     }
 
     /** For a restored cluster, since its secret may have leaked and been replaced after the backup. */
     public GatewayEntry distrusted() {
-        return new GatewayEntry(place, name, state, url, sealedKey, DISTRUSTED, keyTtlMs, profile, rates);
+        return new GatewayEntry(
+                place, name, state, url, sealedKey, DISTRUSTED, keyTtlMs, profile, isProfileGiven, rates);
+    }
+
+    /** The most that its entry lets a node assume, or null if it sets no limit. Release 0.6 didn't record whether one was given. */
+    @Nullable
+    GatewayProfile operatorsProfile(int founded) {
+        return isProfileGiven || place < founded || !GatewayProfile.STANDARD.equals(profile) ? profile : null;
     }
 
     /** Whether a request goes to the same address, with the same key. */
@@ -99,6 +110,9 @@ public record GatewayEntry(
             if (profile != null) {
                 profile.write("profile", json);
             }
+            if (isProfileGiven) {
+                json.writeBooleanProperty("profile_given", true);
+            }
         });
         return Map.of(PREFIX + place, new String(value, UTF_8));
     }
@@ -114,6 +128,7 @@ public record GatewayEntry(
                 json.path("secret").asString(),
                 json.path("key_ttl_ms").asLong(),
                 json.has("profile") ? GatewayProfile.of(json.path("profile")) : null,
+                json.has("profile_given"),
                 new Rates(
                         json.path("rate").asInt(),
                         json.path("refund_rate").asInt(0),

@@ -125,6 +125,11 @@ public final class GatewayHealth {
         fault = found;
     }
 
+    /** Why no order may wait for it, or empty. Unlike an outage, that doesn't pass by itself. */
+    public String fault() {
+        return fault;
+    }
+
     /** Why it isn't healthy, or empty. */
     public String problem(long nowMs) {
         if (!fault.isEmpty() || isHealthy(nowMs)) {

@@ -3,9 +3,9 @@ package pay.tessaly.engine.gateway;
 import java.net.URI;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 
-/** Connects one node to each gateway, at the address and with the key that the {@link GatewayRoster} has at the time. */
+/** Connects one node to each gateway, at the address and with the key that the {@link GatewayRoster} has at the time. Requests name its account. */
 public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
     /** By then the requests to an old address have timed out. */
     private static final long CLOSE_AFTER_MS = 60_000;
@@ -35,12 +35,20 @@ public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
 
     /** A client for a gateway just as it is given, which needn't be in the roster. Close it afterwards. */
     public HttpGateway.Endpoint to(GatewayEntry entry, Reactor reactor) {
+        return to(entry, accountAt(entry.place(), reactor), reactor);
+    }
+
+    /** @param account what its requests name, or null while the gateway is bound to none */
+    public HttpGateway.Endpoint to(GatewayEntry entry, @Nullable String account, Reactor reactor) {
         String key = keyOf(entry);
-        if (key == null) {
-            return unreachable(reactor);
-        }
-        HttpGateway.Endpoint client = dialer.dial(reactor.index(), urlOf(entry));
-        return key.equals(flags.key()) ? client : new WithKey(client, "Bearer " + key);
+        return key == null
+                ? unreachable(reactor)
+                : new Signing(dialer.dial(reactor.index(), urlOf(entry)), "Bearer " + key, account);
+    }
+
+    private static @Nullable String accountAt(int place, Reactor reactor) {
+        View view = reactor.view();
+        return view.hasPlacement() ? GatewayAccounts.of(view.newest()).accountAt(place) : null;
     }
 
     /** One for each gateway that the roster has whenever the list is read. */
@@ -87,14 +95,14 @@ public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
         return (_, _, then) -> reactor.loop().execute(() -> then.accept(Response.NOT_SENT));
     }
 
-    private record WithKey(HttpGateway.Endpoint client, String authorization) implements HttpGateway.Endpoint {
+    private record Signing(
+            HttpGateway.Endpoint client,
+            String authorization,
+            @Nullable String account) implements HttpGateway.Endpoint {
         @Override
         public void send(Request request, long timeoutMs, Consumer<Response> then) {
-            List<String> fields = new ArrayList<>();
-            request.headers()
-                    .forEach((name, value) ->
-                            Collections.addAll(fields, name, name.equals("authorization") ? authorization : value));
-            Headers headers = Headers.of(fields.toArray(String[]::new));
+            String named = request.target().equals(StatedProfile.PATH) ? null : account;
+            Headers headers = new SignedHeaders(request.headers(), authorization, named);
             client.send(new Request(request.method(), request.target(), headers, request.body()), timeoutMs, then);
         }
 
@@ -104,11 +112,33 @@ public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
         }
     }
 
+    /** A view, since every call passes through it. */
+    private record SignedHeaders(
+            Headers given, String authorization, @Nullable String account) implements Headers {
+        @Override
+        public @Nullable String get(String name) {
+            return switch (name) {
+                case "authorization" -> authorization;
+                case StatedProfile.ACCOUNT_HEADER -> account;
+                default -> given.get(name);
+            };
+        }
+
+        @Override
+        public void forEach(BiConsumer<String, String> field) {
+            given.forEach((name, value) -> field.accept(name, name.equals("authorization") ? authorization : value));
+            if (account != null) {
+                field.accept(StatedProfile.ACCOUNT_HEADER, account);
+            }
+        }
+    }
+
     private final class Following implements HttpGateway.Endpoint {
         private final int place;
         private final Reactor reactor;
         private long version = Long.MIN_VALUE;
         private @Nullable GatewayEntry reached;
+        private @Nullable String named;
         private HttpGateway.Endpoint client;
 
         Following(int place, Reactor reactor) {
@@ -130,12 +160,15 @@ public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
         }
 
         private void follow(@Nullable GatewayEntry entry) {
-            if (entry != null && (reached == null || !entry.isReachedLike(reached))) {
+            String account = accountAt(place, reactor);
+            if (entry != null
+                    && (reached == null || !entry.isReachedLike(reached) || !Objects.equals(account, named))) {
                 if (reached != null) {
                     reactor.loop().schedule(CLOSE_AFTER_MS, client::close);
                 }
                 reached = entry;
-                client = to(entry, reactor);
+                named = account;
+                client = to(entry, account, reactor);
             }
         }
     }

@@ -14,7 +14,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * All that is assumed of a gateway. Each adapter declares one.
+ * All that is assumed of a gateway. Each adapter states one, and an operator may weaken it.
  *
  * @param heldUpMs a request may still run this long after it was sent
  * @param searchLagMs an operation shows in a search at most this long after it was made
@@ -22,28 +22,17 @@ import tools.jackson.databind.JsonNode;
  * @param promisesBounds the two times are promises, and a key that has stored an error never makes an operation later.
  *     Without that no wait proves anything: a call that may have run gets no second key, and only an operator fails it
  * @param features what it offers beyond the protocol's least
- * @param isFound its features come from a {@link ClosingTrial}, and nobody has promised them
  */
 public record GatewayProfile(
-        long heldUpMs,
-        long searchLagMs,
-        boolean listsCaptures,
-        boolean promisesBounds,
-        Set<Feature> features,
-        boolean isFound) {
+        long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds, Set<Feature> features) {
     /** Each is a field of the profile that may be left out, and is then false. */
     public enum Feature {
         /** It serves {@link Gateway#closeKey}, so no proof needs a search, a wait or a key's lifetime. */
-        CLOSES_KEYS,
-        /** Its feed has a row for each operation that fails after it has succeeded, so reconciliation misses none. */
-        FAILURE_ROWS
+        CLOSES_KEYS
     }
 
-    /** What the protocol promises unless an adapter declares otherwise. */
+    /** The usual promises, on which the minute for a checkout rests. */
     public static final GatewayProfile STANDARD = new GatewayProfile(30_000, 2000, true, true);
-
-    static final GatewayProfile FOUND_TO_CLOSE_KEYS =
-            new GatewayProfile(STANDARD.heldUpMs, STANDARD.searchLagMs, true, true, Set.of(Feature.CLOSES_KEYS), true);
 
     /** Longer times would outlast the watch for a spare hold. Such a gateway promises no bounds. */
     private static final long MAX_BOUND_MS = 300_000;
@@ -59,11 +48,6 @@ public record GatewayProfile(
 
     public GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds) {
         this(heldUpMs, searchLagMs, listsCaptures, promisesBounds, Set.of());
-    }
-
-    public GatewayProfile(
-            long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds, Set<Feature> features) {
-        this(heldUpMs, searchLagMs, listsCaptures, promisesBounds, features, false);
     }
 
     /**
@@ -84,6 +68,8 @@ public record GatewayProfile(
         List<String> optional = Stream.of(Feature.values()).map(Json::name).toList();
         Set<String> others = new TreeSet<>(fields.propertyNames());
         optional.forEach(others::remove);
+        // Files and settings of release 0.6 may have it. Every gateway now promises that.
+        others.remove("failure_rows");
         if (!others.equals(FIELDS)) {
             throw new IllegalArgumentException("it must have the fields %s, may have %s, and has %s"
                     .formatted(new TreeSet<>(FIELDS), optional, fields.propertyNames()));
@@ -92,14 +78,13 @@ public record GatewayProfile(
     }
 
     /** Passes over the fields that aren't a profile's. */
-    static GatewayProfile in(JsonNode fields, Feature... implied) {
-        List<String> given = Stream.of(implied).map(Json::name).toList();
+    static GatewayProfile in(JsonNode fields) {
         return new GatewayProfile(
                 time(fields, "held_up_ms"),
                 time(fields, "search_lag_ms"),
                 flag(fields, "lists_captures"),
                 flag(fields, "promises_bounds"),
-                featuresWith(name -> given.contains(name) || (fields.has(name) && flag(fields, name))));
+                featuresWith(name -> fields.has(name) && flag(fields, name)));
     }
 
     /** Those whose names pass the test. */
@@ -122,6 +107,10 @@ public record GatewayProfile(
             throw new IllegalArgumentException(name + " must be true or false");
         }
         return fields.path(name).booleanValue();
+    }
+
+    boolean isFound() {
+        return false;
     }
 
     public boolean has(Feature feature) {
@@ -156,8 +145,7 @@ public record GatewayProfile(
                 Math.max(searchLagMs, other.searchLagMs),
                 listsCaptures && other.listsCaptures,
                 promisesBounds && other.promisesBounds,
-                common(features, other.features),
-                isFound && other.isFound);
+                common(features, other.features));
     }
 
     static Set<Feature> common(Set<Feature> some, Set<Feature> others) {
@@ -172,7 +160,7 @@ public record GatewayProfile(
     }
 
     GatewayProfile withoutListedCaptures() {
-        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds, features, isFound);
+        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds, features);
     }
 
     /** How much longer than with the standard profile it takes until a search shows all that was sent. */

@@ -74,6 +74,7 @@ public final class GatewayScheduler {
 
     private final CallCounts counts = new CallCounts();
     private GatewayHealth.Sightings seen = new GatewayHealth.Sightings();
+    private final LongSupplier agreedKeyTtlMs;
     private long keyTtlMs;
     private boolean reportDue;
     private long safeWindowMs;
@@ -101,6 +102,7 @@ public final class GatewayScheduler {
         this.budget = budget;
         this.timeouts = timeouts;
         this.meters = meters;
+        this.agreedKeyTtlMs = agreedKeyTtlMs;
         setKeyTtl(agreedKeyTtlMs.getAsLong());
         loop.every(1000, () -> {
             setKeyTtl(agreedKeyTtlMs.getAsLong());
@@ -113,7 +115,7 @@ public final class GatewayScheduler {
         long windowMs = gateway.profile().replayWindowMs(keyTtlMs);
         if (windowMs <= 0 && windowMs != safeWindowMs) {
             LOG.warn(
-                    "the shortest --gateway-key-ttl of any node, {} s, is too short for the weakest --gateway-profile, so a call is sent again only once its last copy is outwaited",
+                    "the shortest lifetime of keys in any profile or --gateway-key-ttl, {} s, is too short for the weakest profile, so a call is sent again only once its last copy is outwaited",
                     keyTtlMs / 1000);
         }
         safeWindowMs = windowMs;
@@ -137,6 +139,10 @@ public final class GatewayScheduler {
     }
 
     public long keyTtlMs() {
+        if (agreedKeyTtlMs.getAsLong() != keyTtlMs) {
+            // A gateway's first calls may follow its profile at once.
+            setKeyTtl(agreedKeyTtlMs.getAsLong());
+        }
         return keyTtlMs;
     }
 
@@ -177,7 +183,7 @@ public final class GatewayScheduler {
     }
 
     long safeWindowMs() {
-        return safeWindowMs;
+        return gateway.profile().replayWindowMs(keyTtlMs());
     }
 
     private static Priority serviceOf(InFlightCall inFlightCall) {

@@ -4,34 +4,31 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ClusterSettings;
+import pay.tessaly.cluster.placement.Placement;
 
 /**
  * What one node is told about the gateways, beside what the cluster's settings hold. A payment's gateway is chosen by
  * its place in the list. A key that is replayed at another gateway, or after its time, moves money again.
  *
  * @param addresses each with its path, since one proxy may serve several gateways
- * @param mayStartEmpty the gateway is the simulator of {@code tpay up}, which forgets its feed when it is killed
- * @param confirmed the names of accounts that an operator says are the cluster's, though the books don't show it
+ * @param mayStartEmpty the gateway is the simulator of {@code tpay up}, which is a new account after it was killed
  */
-public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean mayStartEmpty, List<String> confirmed)
-        implements ClusterSettings {
+public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean mayStartEmpty) implements ClusterSettings {
     static final String KEY_TTL = "gateway-key-ttl-ms";
     private static final String ADDRESSES = "gateways";
 
-    public GatewaySettings(List<String> addresses, long keyTtlMs, boolean mayStartEmpty) {
-        this(addresses, keyTtlMs, mayStartEmpty, List.of());
+    public static GatewaySettings of(List<URI> urls, long keyTtlMs, boolean mayStartEmpty) {
+        return new GatewaySettings(urls.stream().map(GatewaySettings::addressOf).toList(), keyTtlMs, mayStartEmpty);
     }
 
-    public static GatewaySettings of(List<URI> urls, long keyTtlMs, boolean mayStartEmpty, List<String> confirmed) {
-        List<String> addresses = urls.stream()
-                .map(url -> url.getRawAuthority() + url.getRawPath().replaceFirst("/+$", ""))
-                .toList();
-        return new GatewaySettings(addresses, keyTtlMs, mayStartEmpty, confirmed);
+    public static String addressOf(URI url) {
+        return url.getRawAuthority() + url.getRawPath().replaceFirst("/+$", "");
     }
 
     /** Release 0.4 put no path on record, so an address without one stands for any. */
-    static boolean isSame(String recorded, String address) {
+    public static boolean isSame(String recorded, String address) {
         return address.equals(recorded) || (recorded.indexOf('/') < 0 && address.startsWith(recorded + '/'));
     }
 
@@ -54,7 +51,13 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
         }
     }
 
-    List<String> founded(Map<String, String> clusterSettings) {
+    /** The rules of 0.7 rest on what a profile promises, and once they are in force no node can be rolled back. */
+    @Override
+    public FeatureLevel highestLevel(Placement placement) {
+        return GatewayAccounts.of(placement).unbound().isEmpty() ? FeatureLevel.LATEST : FeatureLevel.V0_6;
+    }
+
+    private List<String> founded(Map<String, String> clusterSettings) {
         String founded = clusterSettings.get(ADDRESSES);
         return founded == null ? addresses : List.of(founded.split(","));
     }

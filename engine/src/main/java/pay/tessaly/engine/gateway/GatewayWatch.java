@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import pay.tessaly.http.Response;
 
 /**
  * Holds one node to its cluster's {@link GatewaySettings}. After every start the node calls no gateway until that has
- * proved to be the cluster's, and it isn't ready until it has tried its key. It also gives the cluster the settings
+ * stated the cluster's account, and it isn't ready until it has tried its key. It also gives the cluster the settings
  * that it lacks, and probes the gateways that orders can choose among.
  */
 public final class GatewayWatch {
@@ -37,21 +38,17 @@ public final class GatewayWatch {
     /** And this many probe a gateway that is quiet, but has given no cause for doubt. */
     private static final int PROBES_PER_TICK = 16;
 
+    private static final Comparator<GatewayEntry> CLAIMS =
+            Comparator.comparing(GatewayEntry::isRetired).thenComparingInt(GatewayEntry::place);
+
     private final GatewaySettings clusterSettings;
     private final Reactor reactor;
     private final String self;
     private final GatewayLinks links;
     private final Supplier<Gateways> gateways;
-    private final GatewayIdentity.Books books;
-    private final List<GatewayIdentity> identities = new CopyOnWriteArrayList<>();
-    private final List<ClosingTrial> trials = new ArrayList<>();
-
-    /** By place, the entry that its identity goes by. */
-    private final Map<Integer, GatewayEntry> followed = new HashMap<>();
-
+    private final List<AccountWatch> accounts = new CopyOnWriteArrayList<>();
     private final Map<Integer, String> logged = new HashMap<>();
     private volatile boolean ticked;
-    private long reportedVersion;
 
     /** @param gateways this reactor's. It is asked only once the cluster is founded */
     public GatewayWatch(
@@ -59,42 +56,37 @@ public final class GatewayWatch {
             Reactor reactor,
             String self,
             GatewayLinks links,
-            Supplier<Gateways> gateways,
-            BookedOperations captures,
-            BookedOperations holds) {
+            Supplier<Gateways> gateways) {
         this.clusterSettings = clusterSettings;
         this.reactor = reactor;
         this.self = self;
         this.links = links;
         this.gateways = gateways;
-        books = new GatewayIdentity.Books(
-                captures,
-                holds,
-                () -> new References(reactor.view().placement().clusterName()),
-                place -> new UsedKeys(reactor, links).hasChanged(requireNonNull(followed.get(place))));
     }
 
     private void follow(GatewayEntry entry) {
-        int place = entry.place();
-        GatewayEntry before = followed.put(place, entry);
-        if (before == null) {
-            trials.add(new ClosingTrial(reactor, place, links));
-            var identity = new GatewayIdentity(
-                    clusterSettings,
-                    place,
-                    links.to(place, reactor),
-                    links.flags().key(),
-                    reactor.loop()::schedule,
-                    books,
-                    this::setOnce,
-                    this::report);
-            identity.follow(entry, ticked);
-            identities.add(identity);
-        } else if (!entry.isReachedLike(before)) {
-            // A new key says nothing of this node's own flag.
-            GatewayIdentity identity = identities.get(place);
-            identity.follow(entry, !entry.url().isEmpty() || identity.isProved());
+        if (entry.place() == accounts.size()) {
+            var account = new AccountWatch(
+                    reactor, self, links, entry, clusterSettings.mayStartEmpty(), this::mayBind, this::report);
+            if (wasAddedMeanwhile(entry.place())) {
+                account.open();
+            }
+            accounts.add(account);
         }
+    }
+
+    private boolean wasAddedMeanwhile(int place) {
+        return ticked && GatewayAccounts.of(reactor.view().newest()).at(place) != null;
+    }
+
+    /** Of two names for one account, the one in use gets it, or else the earlier. So the other waits to hear that one's profile. */
+    private boolean mayBind(GatewayEntry entry) {
+        String account = requireNonNull(accounts.get(entry.place()).statedAccount());
+        return accounts.stream()
+                .filter(other -> CLAIMS.compare(other.entry(), entry) < 0)
+                .allMatch(other -> other.statedAccount() == null
+                        ? other.wasTried()
+                        : !account.equals(other.statedAccount()) || other.isOtherAccount());
     }
 
     /** Must come before the node's own start. */
@@ -109,25 +101,17 @@ public final class GatewayWatch {
         return new HttpGateway.Endpoint() {
             @Override
             public void send(Request request, long timeoutMs, Consumer<Response> then) {
-                if (place < identities.size() ? identities.get(place).isProved() : ticked) {
+                if (place < accounts.size() ? accounts.get(place).isOpen() : wasAddedMeanwhile(place)) {
                     endpoint.send(request, timeoutMs, then);
-                } else if (place < identities.size()
-                        && identities.get(place).isUnused()
-                        && request.target().startsWith("/v1/settlements")) {
-                    // After a restart, no shard serves until it has seen that feed to be empty.
-                    endpoint.send(
-                            request,
-                            timeoutMs,
-                            page -> then.accept(page.bodyText().strip().contains("\n") ? Response.NO_ANSWER : page));
                 } else {
-                    caller.loop().execute(() -> then.accept(Response.NO_ANSWER));
+                    caller.loop().execute(() -> then.accept(Response.NOT_SENT));
                 }
             }
 
             @Override
             public void keyRefused() {
-                if (place < identities.size()) {
-                    identities.get(place).suspectKey();
+                if (place < accounts.size()) {
+                    accounts.get(place).suspect();
                 }
             }
         };
@@ -155,20 +139,9 @@ public final class GatewayWatch {
         GatewayRoster roster = GatewayRoster.of(reactor.view().newest());
         roster.all().forEach(this::follow);
         roster.all().forEach(new UsedKeys(reactor, links)::note);
-        boolean offers = offers(reactor);
-        identities.forEach(identity -> identity.attend(settings, offers));
+        roster.all().forEach(entry -> accounts.get(entry.place()).attend(entry));
         ticked = true;
-        if (placement.version() != reportedVersion && roster.count() > 1) {
-            reportedVersion = placement.version();
-            report();
-        }
-        if (offers) {
-            roster.all().stream()
-                    .filter(entry ->
-                            !entry.isRetired() && identities.get(entry.place()).isProved())
-                    .forEach(entry -> trials.get(entry.place())
-                            .attend(entry, gateways.get().at(entry.place()).gateway()));
-        }
+        report();
         if (roster.count() > 1 && !StandbySetting.isOn(placement)) {
             boolean hasTurn =
                     reactor.loop().random().nextInt(placement.members().size()) < PROBES_PER_TICK;
@@ -188,51 +161,36 @@ public final class GatewayWatch {
 
     /** One gateway of several only loses its orders. Two that are other accounts are the sign of a list in another order. */
     private void report() {
-        List<GatewayIdentity> inUse = new ArrayList<>();
+        List<AccountWatch> inUse = new ArrayList<>();
         List<String> faults = new ArrayList<>();
-        followed.forEach((place, entry) -> {
-            String fault = faultOf(entry);
-            gateways.get().at(place).health().setFault(fault);
-            if (!fault.equals(logged.put(place, fault)) && !fault.isEmpty() && followed.size() > 1) {
+        for (AccountWatch account : accounts) {
+            GatewayEntry entry = account.entry();
+            String fault = faultOf(account);
+            gateways.get().at(entry.place()).health().setFault(fault);
+            if (!fault.equals(logged.put(entry.place(), fault)) && !fault.isEmpty() && accounts.size() > 1) {
                 LOG.warn("gateway {} can't be used: {}", entry.name(), fault);
             }
             if (!entry.isRetired()) {
-                inUse.add(identities.get(place));
+                inUse.add(account);
                 faults.add(fault);
             }
-        });
+        }
         faults.removeIf(String::isEmpty);
         NodeHealth health = reactor.view().health();
         if ((!faults.isEmpty() && faults.size() == inUse.size())
-                || inUse.stream().filter(GatewayIdentity::isOtherAccount).count() > 1) {
+                || inUse.stream().filter(AccountWatch::isOtherAccount).count() > 1) {
             health.fail(CHECK, faults.getFirst());
-        } else if (inUse.stream().allMatch(GatewayIdentity::wasTried)) {
+        } else if (inUse.stream().allMatch(AccountWatch::wasTried)) {
             health.pass(CHECK);
         }
     }
 
-    private String faultOf(GatewayEntry entry) {
-        // Two names of one account show only once something has settled there.
-        AccountReader accounts = new AccountReader(reactor, links);
-        GatewayRoster roster = GatewayRoster.of(reactor.view().newest());
-        for (int earlier = 0; earlier < entry.place(); earlier++) {
-            if (!roster.isRetired(earlier)
-                    && accounts.recordedAt(entry.place()).isSurely(accounts.recordedAt(earlier))) {
-                return "it is the same account as gateway %s; drain and retire it".formatted(roster.nameAt(earlier));
-            }
-        }
+    private String faultOf(AccountWatch account) {
+        GatewayEntry entry = account.entry();
         return links.keyOf(entry) == null
                 ? "the key of gateway " + entry.name()
                         + " was saved under another TPAY_CLUSTER_SECRET; give it again with `tpay gateways set`"
-                : identities.get(entry.place()).fault();
-    }
-
-    /** Of two nodes that set it at once, the first holds. */
-    private void setOnce(String name, String value) {
-        Placement placement = reactor.view().placement();
-        if (!placement.settings().containsKey(name)) {
-            revise(reactor, placement, name, Map.of(name, value));
-        }
+                : account.fault();
     }
 
     /** The changes take effect together, and only while the settings under the prefix are as they were read. */

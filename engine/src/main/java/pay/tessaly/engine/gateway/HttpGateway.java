@@ -26,7 +26,6 @@ import pay.tessaly.money.saga.OperationRef;
 /** Speaks the gateway protocol, to the simulator or to an adapter. */
 public final class HttpGateway implements Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
-    private static final long TRIAL_TIMEOUT_MS = 15_000;
     private static final long LOG_EVERY_NS = 5_000_000_000L;
     private static final String CHECK_ADDRESS =
             "; check its address and key: --gateway and TPAY_GATEWAY_KEY, or `tpay gateways`";
@@ -51,7 +50,7 @@ public final class HttpGateway implements Gateway {
     public interface Endpoint {
         void send(Request request, long timeoutMs, Consumer<Response> then);
 
-        /** The gateway has answered a request with 401. */
+        /** The gateway has answered 401, or has said that the key leads to another account. */
         default void keyRefused() {}
 
         /** No more requests will come. */
@@ -261,22 +260,6 @@ public final class HttpGateway implements Gateway {
         return pick(call, found);
     }
 
-    @Override
-    public void tryClosing(Consumer<Boolean> then) {
-        String key = references.reference(new OperationRef(OperationRef.Kind.AUTHORIZATION, "", "", 1));
-        endpoint.send(closing(key, key, authorization), TRIAL_TIMEOUT_MS, answer -> {
-            switch (answer.status()) {
-                case 200 -> {
-                    if (HttpAnswers.closes(answer.body(), key)) {
-                        then.accept(true);
-                    }
-                }
-                case 400, 403, 404, 405, 422, 501 -> then.accept(false);
-                default -> {}
-            }
-        });
-    }
-
     public static Request closing(String key, String reference, String authorization) {
         return new Request(
                 "POST",
@@ -375,7 +358,7 @@ public final class HttpGateway implements Gateway {
             Function<byte[], GatewayResult> reader,
             Consumer<GatewayResult> then) {
         guard.execute(() -> {
-            if (response.status() == 401) {
+            if (response.status() == 401 || response.status() == StatedProfile.OTHER_ACCOUNT) {
                 endpoint.keyRefused();
             }
             then.accept(interpret(kind, purpose, response, reader));
@@ -400,7 +383,8 @@ public final class HttpGateway implements Gateway {
                     }
                     yield GatewayResult.Nothing.REJECTED;
                 }
-                case 401 -> complain(kind, purpose, "status 401" + CHECK_ADDRESS);
+                case 401, StatedProfile.OTHER_ACCOUNT ->
+                    complain(kind, purpose, "status " + response.status() + CHECK_ADDRESS);
                 default -> GatewayResult.Nothing.NO_ANSWER;
             };
         } catch (GatewayOperation.IdTooLong tooLong) {

@@ -184,24 +184,6 @@ public final class HttpSettlements implements Settlements {
         });
     }
 
-    /** Tells whether the search shows any operation with this reference. */
-    void search(String reference, Consumer<Boolean> then, Runnable failed) {
-        endpoint.send(
-                get("/v1/operations?reference=" + reference, key),
-                OPERATION_TIMEOUT_MS,
-                response -> (response.status() == 200 ? lists(response.body(), reference) : Optional.<Boolean>empty())
-                        .ifPresentOrElse(then, failed));
-    }
-
-    private static Optional<Boolean> lists(byte[] body, String reference) {
-        try {
-            return Optional.of(HttpAnswers.operations(body, "operations").stream()
-                    .anyMatch(each -> each.reference().equals(reference)));
-        } catch (JacksonException | MalformedException _) {
-            return Optional.empty();
-        }
-    }
-
     /** Another operation, or a body that can't be read, says nothing of this one. */
     private static Optional<String> referenceIn(byte[] body, String operation) {
         try {

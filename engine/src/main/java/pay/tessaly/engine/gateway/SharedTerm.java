@@ -46,16 +46,20 @@ final class SharedTerm<T> {
         View view = reactor.view();
         boolean founded = view.hasPlacement() && view.placement().isFounded();
         if (founded) {
-            Placement placement = view.placement();
-            Map<String, String> changes =
-                    changes(self, placement.members(), placement.settingsUnder(setting), GatewayWatch.offers(reactor));
-            if (changes.keySet().equals(Set.of(noteOf(self))) && !changes.containsValue(REMOVED)) {
-                changes.forEach((name, value) -> GatewayWatch.configure(reactor, name, value));
-            } else if (!changes.isEmpty()) {
-                GatewayWatch.revise(reactor, placement, setting, changes);
-            }
+            offer(reactor, self, view.placement());
         }
         reactor.loop().schedule(founded ? TICK_MS : FOUNDING_POLL_MS, () -> keep(reactor, self));
+    }
+
+    /** Writes what is due now. */
+    void offer(Reactor reactor, String self, Placement placement) {
+        Map<String, String> changes =
+                changes(self, placement.members(), placement.settingsUnder(setting), GatewayWatch.offers(reactor));
+        if (changes.keySet().equals(Set.of(noteOf(self))) && !changes.containsValue(REMOVED)) {
+            changes.forEach((name, value) -> GatewayWatch.configure(reactor, name, value));
+        } else if (!changes.isEmpty()) {
+            GatewayWatch.revise(reactor, placement, setting, changes);
+        }
     }
 
     /**

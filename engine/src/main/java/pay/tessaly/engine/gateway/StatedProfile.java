@@ -1,7 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.regex.Pattern;
 import pay.tessaly.engine.gateway.GatewayProfile.Feature;
 import pay.tessaly.engine.json.Json;
@@ -51,7 +49,7 @@ public record StatedProfile(String account, long keyTtlMs, GatewayProfile promis
         if (!account.isString() || !ACCOUNT.matcher(account.stringValue()).matches()) {
             throw new IllegalArgumentException("account must be 1 to 128 printable ASCII characters");
         }
-        GatewayProfile promises = GatewayProfile.in(fields, Feature.FAILURE_ROWS);
+        GatewayProfile promises = GatewayProfile.in(fields);
         JsonNode keyTtl = fields.path("key_ttl_ms");
         if (!keyTtl.isIntegralNumber() || keyTtl.doubleValue() < promises.leastKeyTtlMs()) {
             throw new IllegalArgumentException(
@@ -66,12 +64,32 @@ public record StatedProfile(String account, long keyTtlMs, GatewayProfile promis
                 account.stringValue(), (long) Math.min(keyTtl.doubleValue(), MAX_KEY_TTL_MS), promises, rate.asInt(0));
     }
 
-    /** As {@link #parse} reads it. */
-    public String toJson() {
-        ObjectNode fields = (ObjectNode) Json.MAPPER.readTree(promises.toJson().getBytes(UTF_8));
-        fields.put("account", account)
+    /** All but the account, as the cluster's settings keep it. */
+    String terms() {
+        ObjectNode fields = (ObjectNode) Json.MAPPER.readTree(promises.toJson());
+        return fields.put("closes_keys", promises.has(Feature.CLOSES_KEYS))
                 .put("key_ttl_ms", keyTtlMs)
-                .put("closes_keys", promises.has(Feature.CLOSES_KEYS));
-        return (rate > 0 ? fields.put("rate", rate) : fields).toString();
+                .put("rate", rate)
+                .toString();
+    }
+
+    static StatedProfile stored(String account, String terms) {
+        JsonNode fields = Json.MAPPER.readTree(terms);
+        return new StatedProfile(
+                account,
+                fields.path("key_ttl_ms").asLong(),
+                GatewayProfile.in(fields),
+                fields.path("rate").asInt());
+    }
+
+    /** Only what both promise. */
+    StatedProfile and(StatedProfile other) {
+        return new StatedProfile(
+                account, Math.min(keyTtlMs, other.keyTtlMs), promises.and(other.promises), lowerRate(rate, other.rate));
+    }
+
+    /** 0 stands for none. */
+    static int lowerRate(int one, int other) {
+        return one == 0 || other == 0 ? one + other : Math.min(one, other);
     }
 }

@@ -5,62 +5,60 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
 
-/** What one reactor assumes of one gateway: what its entry declares, or else the nodes' flags, or else what a {@link ClosingTrial} has found. */
+/**
+ * What one reactor assumes of one gateway: only what the gateway has stated, and an operator hasn't weakened. An operator does that in
+ * the gateway's entry, or else in the nodes' flags. Until the gateway is bound it gets no call, so nothing rests on the terms.
+ */
 public final class TermsInForce {
     private final Reactor reactor;
     private final int place;
     private final GatewayFlags flags;
-    private final ProfileInForce flaggedProfile;
-    private long version = Long.MIN_VALUE;
-    private GatewayProfile found = GatewayProfile.STANDARD;
+    private final ProfileInForce flagged;
+    private @Nullable Placement read;
+    private GatewayProfile profile = GatewayProfile.STANDARD;
+    private long keyTtlMs = GatewayScheduler.MIN_KEY_TTL_MS;
 
     public TermsInForce(Reactor reactor, int place, GatewayFlags flags) {
         this.reactor = reactor;
         this.place = place;
         this.flags = flags;
-        flaggedProfile = new ProfileInForce(reactor, flags.profile());
+        flagged = new ProfileInForce(flags.profile());
     }
 
     public GatewayProfile profile() {
-        GatewayEntry entry = entry();
-        if (entry == null) {
-            return flaggedProfile.get();
-        }
-        return isDeclared(entry) ? Objects.requireNonNullElseGet(entry.profile(), flaggedProfile) : foundAt(entry);
-    }
-
-    /** A gateway that is added without a profile is stored with the standard one. */
-    boolean isDeclared(GatewayEntry entry) {
-        GatewayProfile own = entry.profile();
-        return own == null
-                ? flaggedProfile.isDeclared()
-                : entry.place() < flags.urls().size() || !own.equals(GatewayProfile.STANDARD);
-    }
-
-    private GatewayProfile foundAt(GatewayEntry entry) {
-        Placement newest = reactor.view().newest();
-        if (newest.version() != version) {
-            version = newest.version();
-            found = newest.settings().containsKey(ClosingTrial.settingOf(entry.place(), flags.urlOf(entry)))
-                    ? GatewayProfile.FOUND_TO_CLOSE_KEYS
-                    : GatewayProfile.STANDARD;
-        }
-        return found;
+        refresh();
+        return profile;
     }
 
     /** Of a gateway that the node has yet to hear of, it assumes the least. */
     public long keyTtlMs() {
-        GatewayEntry entry = entry();
-        if (entry == null) {
-            return GatewayScheduler.MIN_KEY_TTL_MS;
-        }
-        return entry.keyTtlMs() > 0
-                ? entry.keyTtlMs()
-                : GatewaySettings.agreedKeyTtlMs(
-                        flags.keyTtlMs(), reactor.view().placement().settings());
+        refresh();
+        return keyTtlMs;
     }
 
-    private @Nullable GatewayEntry entry() {
-        return GatewayRoster.of(reactor.view().newest()).at(place);
+    private void refresh() {
+        Placement newest = reactor.view().newest();
+        if (newest == read) {
+            return;
+        }
+        read = newest;
+        GatewayRoster roster = GatewayRoster.of(newest);
+        GatewayEntry entry = roster.at(place);
+        if (entry == null) {
+            return;
+        }
+        GatewayProfile allowed = entry.operatorsProfile(roster.founded());
+        if (allowed == null && place < roster.founded()) {
+            allowed = flagged.in(newest.settings());
+        }
+        profile = Objects.requireNonNullElse(allowed, GatewayProfile.STANDARD);
+        keyTtlMs = entry.keyTtlMs() > 0
+                ? entry.keyTtlMs()
+                : GatewaySettings.agreedKeyTtlMs(flags.keyTtlMs(), newest.settings());
+        StatedProfile stated = GatewayAccounts.of(newest).at(place);
+        if (stated != null) {
+            profile = allowed == null ? stated.promises() : stated.promises().and(allowed);
+            keyTtlMs = Math.min(keyTtlMs, stated.keyTtlMs());
+        }
     }
 }

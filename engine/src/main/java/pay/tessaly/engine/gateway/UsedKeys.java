@@ -37,15 +37,6 @@ public final class UsedKeys {
         }
     }
 
-    /** Whether this node goes by its own key, and any has had another. One from the roster was checked when it was set. */
-    boolean hasChanged(GatewayEntry gateway) {
-        String key = links.keyOf(gateway);
-        String own = key == null ? "" : prefixOf(gateway) + links.seal().closeAlike(key);
-        return gateway.sealedKey().isEmpty()
-                && !reactor.view().newest().settingsUnder(prefixOf(gateway)).keySet().stream()
-                        .allMatch(own::equals);
-    }
-
     /** Those of the clusters that this one was restored from, unless they had another cluster secret. */
     public static Stream<String> ofLostClusters(Placement placement, GatewayEntry gateway, Seal seal) {
         String prefix = prefixOf(gateway);

@@ -72,6 +72,10 @@ record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop) {
     }
 
     private Choice admitAt(int place, String id, Order order) {
+        String fault = gateways.at(place).health().fault();
+        if (!fault.isEmpty() && order.needsCard()) {
+            return new Choice(place, Answer.unavailable(fault));
+        }
         return new Choice(
                 place, admission.checkout(id, order, gateways.at(place).budget()));
     }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.engine.gateway.GatewayRoster;
-import pay.tessaly.engine.query.OpenHolds;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
@@ -31,7 +31,7 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
         long next = sagas instanceof Orchestrator shard
                 ? shard.parkedHolds().forEachOn(page, parked -> {
                     String id = parked.key();
-                    if (found.size() < 2 && shard.ownership().owns(id) && shard.isOpen(id)) {
+                    if (found.isEmpty() && shard.ownership().owns(id) && shard.isOpen(id)) {
                         consider(requireNonNull(shard.find(id)), found);
                     }
                 })
@@ -39,14 +39,9 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
         return Reply.of(out -> out.text(found.isEmpty() ? "" : found.getFirst()).number(next));
     }
 
-    /** A starting node needs one whose hold is known, so the next of those takes the first one's place. */
     private void consider(Saga saga, List<String> found) {
-        if (found.size() < 2
-                && isHere(saga)
-                && (found.isEmpty()
-                        || (saga instanceof Checkout checkout
-                                && !OpenHolds.holdOf(checkout).isEmpty()))) {
-            found.addFirst(saga.key());
+        if (found.isEmpty() && isHere(saga)) {
+            found.add(saga.key());
         }
     }
 

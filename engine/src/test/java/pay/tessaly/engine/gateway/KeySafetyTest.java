@@ -52,7 +52,7 @@ class KeySafetyTest {
         List<URI> urls = Stream.of(addresses.split(" "))
                 .map(each -> URI.create("http://" + each))
                 .toList();
-        return GatewaySettings.of(urls, 40_000, false, List.of());
+        return GatewaySettings.of(urls, 40_000, false);
     }
 
     @Test

@@ -22,7 +22,7 @@ class StatedProfileTest {
         assertThat(stated.keyTtlMs()).isEqualTo(86_400_000);
         assertThat(stated.rate()).isEqualTo(90);
         assertThat(stated.promises().has(Feature.CLOSES_KEYS)).isTrue();
-        assertThat(parse(stated.toJson())).isEqualTo(stated);
+        assertThat(StatedProfile.stored(stated.account(), stated.terms())).isEqualTo(stated);
     }
 
     @ParameterizedTest

@@ -10,6 +10,7 @@ import pay.tessaly.simulation.payments.CrashedProofs;
 import pay.tessaly.simulation.payments.DeclaredProfile;
 import pay.tessaly.simulation.payments.HandedProofs;
 import pay.tessaly.simulation.payments.StuckCalls;
+import pay.tessaly.simulation.payments.SwappedAccount;
 import pay.tessaly.simulation.split.LateHolds;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Shape;
@@ -86,6 +87,14 @@ public final class GatewaySuites {
                                                 .withKeyTtlMs(DAY_MS)
                                                 .withFaultyMs(1),
                                         world -> List.of(new DeclaredProfile(world))),
-                                2)));
+                                2),
+                        new Listed(
+                                new Suite(
+                                        "swapped-account",
+                                        time -> Shape.small(time)
+                                                .withKeyTtlMs(DAY_MS)
+                                                .withFaultyMs(1),
+                                        world -> List.of(new SwappedAccount(world))),
+                                4)));
     }
 }

@@ -37,7 +37,7 @@ final class GatewayVariants {
                         variants(plain, "closing-", CLOSING, GatewayVariants::closeKeys),
                         variants(
                                 plain,
-                                "found-closing-",
+                                "stated-closing-",
                                 Map.of("faults", 6, "upgrade", 2),
                                 world -> world.gateway().showClosing()),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),

@@ -96,7 +96,8 @@ public final class CardGateway implements Surroundings {
                         List.of(URI.create("http://cluster"))),
                 nowUs());
         // Two gateways with one salt are still two accounts.
-        state("{\"closes_keys\": false, \"account\": \"acct-%x-%d\"}".formatted(salt, world.nextAccount()));
+        state("{\"closes_keys\": %s, \"account\": \"acct-%x-%d\"}"
+                .formatted(world.declaresClosing(), salt, world.nextAccount()));
     }
 
     /** Changes these fields of the profile that it serves, and nothing that it does. With {@code withheld} it serves none. */
@@ -157,7 +158,7 @@ public final class CardGateway implements Surroundings {
         rewriter = adapter;
     }
 
-    /** Until then, nodes without a profile find no call that closes keys, so most runs play the protocol's least. */
+    /** Until then its profile says that it closes no keys, so most runs play the protocol's least. */
     public void showClosing() {
         showsClosing = true;
         state("{\"closes_keys\": true}");
@@ -166,10 +167,6 @@ public final class CardGateway implements Surroundings {
 
     boolean showsClosing() {
         return showsClosing;
-    }
-
-    private static boolean isClosingTrial(Request request) {
-        return request.target().equals(HttpGateway.CLOSE_PATH) && new String(request.body(), UTF_8).contains(":a:::1");
     }
 
     /** From now on it takes so many calls a second, and lets the rest wait their turn. */
@@ -251,10 +248,6 @@ public final class CardGateway implements Surroundings {
 
     HttpGateway.Endpoint endpoint(Machine caller, Loop loop) {
         return (request, timeoutMs, then) -> {
-            if (!showsClosing && isClosingTrial(request)) {
-                then.accept(new Response(404, Headers.NONE, new byte[0]));
-                return;
-            }
             time.trace(() -> caller + " calls the gateway: " + Client.describe(request));
             listeners.forEach(listener -> listener.accept(caller, request));
             exchanges.forEach(each -> each.asked(caller, request));

@@ -104,6 +104,10 @@ public final class World {
         gateways.forEach(each -> each.state("{\"closes_keys\": %s}".formatted(closesKeys())));
     }
 
+    boolean declaresClosing() {
+        return gatewayProfile != null && gatewayProfile.has(GatewayProfile.Feature.CLOSES_KEYS);
+    }
+
     int nextAccount() {
         return ++accounts;
     }

@@ -29,11 +29,12 @@ class UnusedGatewayTest {
     void itsEntryCanBeMendedWhileTheShardsWaitForAFeed() {
         shop.sell(1, "s", 100);
         shop.time.passMs(5000);
-        byte[] header = "seq,id,type,reference,parent,currency,amount\n".getBytes(StandardCharsets.UTF_8);
+        byte[] profile = """
+                {"account": "%s", "key_ttl_ms": 86400000, "held_up_ms": 30000, "search_lag_ms": 2000,
+                 "lists_captures": true, "promises_bounds": true}""".formatted(shop.gateway(2).account()).getBytes(StandardCharsets.UTF_8);
         shop.gateway(2)
-                .intercept(request -> request.target().startsWith("/v1/settlements")
-                        ? new Response(200, Headers.NONE, header)
-                        : null);
+                .intercept(request ->
+                        request.target().equals("/v1/profile") ? new Response(200, Headers.JSON, profile) : null);
         shop.gateway(1).intercept(_ -> Response.NO_ANSWER);
         shop.restartAll();
 

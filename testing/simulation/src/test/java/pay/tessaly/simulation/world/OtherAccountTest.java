@@ -1,100 +1,91 @@
 package pay.tessaly.simulation.world;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 
-/** Nothing has settled at the gateway, so its feed can't tell whose account it is. */
-class OtherAccountTest {
-    private static final String AT_FIRST = "\"payment_methods\": [{\"gateway\": \"gateway-1\", \"token\": \"tok\"}]";
+/** A gateway is known by the account that it states, whether or not anything has settled there. */
+class OtherAccountTest extends AccountWorld {
+    @Test
+    void everyRequestButThoseForTheProfileNamesTheAccount() {
+        found();
+        List<Request> requests = new ArrayList<>();
+        world.gateway().onCall((_, request) -> requests.add(request));
 
-    private final Timeline time = new Timeline(1, null);
-    private final World world = new World(time, Shape.small(time).withNodes(3, 0));
+        order("c", PLAIN);
+        time.passMs(20_000);
 
-    private void order(String id, String fields) {
-        world.client().await("PUT", "/v1/checkouts/" + id, """
-                {"shopper": "u", "currency": "USD", %s, "legs": [{"seller": "s", "amount": 1000}]}""".formatted(fields));
+        assertThat(requests)
+                .anyMatch(DoubtWorld::isWrite)
+                .anyMatch(each -> each.target().contains("settlements"));
+        assertThat(requests)
+                .allSatisfy(request -> assertThat(request.headers().get("tpay-account"))
+                        .isEqualTo(
+                                request.target().equals("/v1/profile")
+                                        ? null
+                                        : world.gateway().account()));
+        assertThat(text("/v1/gateways/gateway-1", "account"))
+                .isEqualTo(world.gateway().account());
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "\"payment_method\": \"tok\", \"capture\": \"manual\"",
-                "\"payment_method\": \"tok_3ds\", \"three_d_secure\": {\"return_url\": \"https://shop.example/\"}"
-            })
-    void nodesWaitForTheAccountThatHasTheirHold(String fields) {
-        world.watchGateway();
-        world.found();
-        order("c", fields);
-        time.passMs(120_000);
+    @ValueSource(strings = {PLAIN, PLAIN + ", \"capture\": \"manual\""})
+    void anUnusedAccountBehindTheSameAddressAndKeyIsRefused(String fields) {
+        found();
+        String own = world.gateway().account();
         world.gateway().intercept(request -> DoubtWorld.isWrite(request) ? Response.NO_ANSWER : null);
-        IntStream.range(0, 12).forEach(number -> order("unanswered" + number, fields));
+        order("c", fields);
 
-        world.machines().forEach(Machine::kill);
-        world.gateway()
-                .intercept(
-                        request -> request.target().startsWith("/v1/operations/") ? DoubtWorld.json(404, "{}") : null);
-        world.machines().forEach(Machine::start);
-        time.passMs(30_000);
-        assertThat(world.machines())
-                .allMatch(machine -> machine.node().whyNotReady().toString().contains("may be another account"));
+        restartAllAfter(() -> {
+            world.gateway().intercept(_ -> null);
+            setAccount(world.gateway(), "unused");
+        });
 
-        world.gateway().intercept(_ -> null);
+        assertThat(world.gateway().operations()).isEmpty();
+        assertUnready("serves the account unused, and the cluster's is " + own);
+        setAccount(world.gateway(), own);
         assertThat(time.passUntil(world::isReady, 5000)).isTrue();
     }
 
     @Test
-    void aKeyThatReplacesARevokedOneMustShowTheHold() {
-        world.found();
-        order("c", "\"payment_method\": \"tok\", \"capture\": \"manual\"");
-        time.passMs(10_000);
-        String feed = world.gateway().settlements();
+    void aRunningNodeThatMeetsAnotherAccountRefusesOrdersAndSaysWhy() {
+        found();
+        setAccount(world.gateway(), "another");
+        order("first", PLAIN);
+        time.passMs(12_000);
+
+        Reply refused = order("second", PLAIN);
+
+        assertThat(refused.status()).isEqualTo(503);
+        assertThat(refused.text("detail")).contains("serves the account another");
+        assertThat(world.gateway().operations()).isEmpty();
+    }
+
+    @Test
+    void aKeyThatReplacesARevokedOneMustLeadToTheSameAccount() {
+        found();
         world.gateway()
                 .intercept(request -> "Bearer another".equals(request.headers().get("authorization"))
-                        ? requireNonNullElse(
-                                DoubtWorld.pageOf(feed, request), DoubtWorld.json(200, "{\"operations\": []}"))
+                        ? DoubtWorld.json(200, """
+                                {"account": "another", "key_ttl_ms": 86400000, "held_up_ms": 30000,
+                                 "search_lag_ms": 2000, "lists_captures": true, "promises_bounds": true}""")
                         : DoubtWorld.json(401, "{}"));
 
-        assertThat(world.client()
-                        .await("PUT", "/v1/gateways/gateway-1", "{\"key\": \"another\"}")
-                        .text("code"))
-                .isEqualTo("other_account");
+        assertThat(put("gateway-1", "{\"key\": \"another\"}").text("code")).isEqualTo("other_account");
     }
 
     @Test
-    void aLostPayoutAtAnUnusedGatewayStopsNoOther() {
-        restartBesideALostFirstPayout();
-
-        order("later", AT_FIRST);
-        time.passMs(5000);
-
-        assertThat(world.client().get("/v1/checkouts/later").path("status").asString())
-                .isEqualTo("completed");
-        assertThat(world.gateways().getLast().operations()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(value = "lost-first-call-stops-the-cluster", withExceptions = AssertionError.class)
-    void andEndsInTime() {
-        restartBesideALostFirstPayout();
-        time.passMs(30_000);
-
-        assertThat(world.client().get("/v1/sellers/s/payouts/p").path("status").asString())
-                .isEqualTo("paid");
-    }
-
-    private void restartBesideALostFirstPayout() {
-
+    void aLostFirstPayoutAtAnUnusedGatewayEndsAfterARestart() {
         world.addGateway();
-        world.watchGateway();
-        world.found();
-        order("c", AT_FIRST);
+        found();
+        order("c", at("gateway-1"));
         time.passMs(10_000);
         CardGateway unused = world.gateways().getLast();
         unused.intercept(request -> DoubtWorld.isWrite(request) ? Response.NO_ANSWER : null);
@@ -104,73 +95,72 @@ class OtherAccountTest {
                         "/v1/sellers/s/payouts/p",
                         "{\"currency\": \"USD\", \"amount\": 500, \"gateway\": \"gateway-2\"}");
         time.passMs(1000);
-        world.machines().forEach(Machine::kill);
-        unused.intercept(_ -> null);
-        world.machines().forEach(Machine::start);
+
+        restartAllAfter(() -> unused.intercept(_ -> null));
+        order("later", at("gateway-1"));
         time.passMs(30_000);
+
+        assertThat(text("/v1/checkouts/later", "status")).isEqualTo("completed");
+        assertThat(text("/v1/sellers/s/payouts/p", "status")).isEqualTo("paid");
     }
 
-    private void sellAtTheSecondOfTwoNames(String... statesOfFirst) {
-        world.addGateway();
-        world.found();
-        for (String state : statesOfFirst) {
-            world.client().await("PUT", "/v1/gateways/gateway-1", "{\"state\": \"" + state + "\"}");
-            time.passMs(10_000);
+    @Test
+    void anAccountIsNotAddedUnderASecondNameEvenIfTheFirstIsRetired() {
+        world.addSpareGateway();
+        world.addSpareGateway();
+        found();
+        setAccount(world.gateways().get(2), world.gateways().get(1).account());
+        assertThat(put("b", CardGateway.resourceOf(1)).status()).isEqualTo(200);
+        assertThat(put("c", CardGateway.resourceOf(2)).text("code")).isEqualTo("same_account");
+
+        retire("b");
+
+        assertThat(put("c", CardGateway.resourceOf(2)).text("code")).isEqualTo("same_account");
+    }
+
+    @Test
+    void ofTwoNamesThatAreAddedAtOnceOneIsRefused() {
+        world.addSpareGateway();
+        world.addSpareGateway();
+        found();
+        setAccount(world.gateways().get(2), world.gateways().get(1).account());
+        List<Integer> statuses = new ArrayList<>();
+
+        for (int place = 1; place <= 2; place++) {
+            world.client()
+                    .insist(
+                            "PUT",
+                            "/v1/gateways/g" + place,
+                            CardGateway.resourceOf(place),
+                            reply -> statuses.add(reply.status()));
         }
-        order("c", "\"payment_methods\": [{\"gateway\": \"gateway-2\", \"token\": \"tok\"}]");
-        time.passMs(5000);
-        String feed = world.gateways().getLast().settlements();
-        world.gateway().intercept(request -> DoubtWorld.pageOf(feed, request));
         time.passMs(20_000);
+
+        assertThat(statuses).containsExactlyInAnyOrder(200, 409);
     }
 
     @Test
-    void anAccountsOnlyNameInUseStaysHealthy() {
-        sellAtTheSecondOfTwoNames("draining", "retired");
-
-        assertThat(world.client().get("/v1/gateways").at("/gateways/1/healthy").asBoolean())
-                .isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(value = "retired-twin-disables-the-live-gateway", withExceptions = AssertionError.class)
-    void aTransferFromBeforeTheFirstSaleIsBookedOnce() {
+    void aSecondNameInTheFlagsGetsNoCallAndItsRowsAreNotBooked() {
         world.addGateway();
-        world.found();
-        payInUnderBothNames();
+        CardGateway second = world.gateways().getLast();
+        setAccount(second, world.gateway().account());
+        found();
 
-        assertThat(world.client().get("/v1/late-facts").path("late_facts")).hasSize(1);
-    }
-
-    @Test
-    void soIsALaterOne() {
-        sellAtTheSecondOfTwoNames();
-        payInUnderBothNames();
-
-        assertThat(world.client().get("/v1/late-facts").path("late_facts")).hasSize(1);
-        assertThat(world.client().get("/v1/reconciliation").path("objections")).isEmpty();
-    }
-
-    private void payInUnderBothNames() {
-        CardGateway account = world.gateways().getLast();
-        account.control("POST", "/sim/bank-transfers", "{\"currency\": \"USD\", \"amount\": 500}");
-        world.gateway().intercept(request -> DoubtWorld.pageOf(account.settlements(), request));
+        world.gateways()
+                .forEach(each ->
+                        each.control("POST", "/sim/bank-transfers", "{\"currency\": \"USD\", \"amount\": 500}"));
+        for (int number = 0; number < 8; number++) {
+            assertThat(order("c" + number, PLAIN).isSuccess()).isTrue();
+        }
         time.passMs(30_000);
-    }
 
-    @Test
-    void andItsRowsAreNoBreaksUnderTheOther() {
-        sellAtTheSecondOfTwoNames("draining", "retired");
+        assertThat(world.client().get("/v1/late-facts").path("late_facts")).hasSize(1);
+        assertThat(second.operations()).noneMatch(each -> each.type() == OperationType.AUTHORIZATION);
+        assertThat(text("/v1/gateways/gateway-2", "problem")).contains("same account as gateway gateway-1");
 
-        assertThat(world.client().get("/v1/reconciliation").path("open_breaks").asInt())
-                .isZero();
-    }
-
-    @Test
-    void anAccountsSecondNameIsUnhealthyFromItsFirstRow() {
-        sellAtTheSecondOfTwoNames();
-
-        assertThat(world.client().get("/v1/gateways").findValuesAsString("problem"))
-                .containsExactly("it is the same account as gateway gateway-1; drain and retire it");
+        retire("gateway-2");
+        assertThat(put("gateway-2", "{\"state\": \"closed\"}").status()).isEqualTo(200);
+        time.passMs(30_000);
+        assertThat(world.client().get("/v1/reconciliation").path("objections")).isEmpty();
     }
 }

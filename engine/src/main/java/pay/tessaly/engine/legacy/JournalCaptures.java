@@ -1,4 +1,4 @@
-package pay.tessaly.engine.query;
+package pay.tessaly.engine.legacy;
 
 import java.util.List;
 import java.util.Optional;
@@ -6,8 +6,9 @@ import java.util.function.Consumer;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.gateway.BookedOperations;
 import pay.tessaly.engine.part.AnyPast;
+import pay.tessaly.engine.query.JournalPage;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -16,13 +17,20 @@ import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.statement.Span;
 
 /** Finds a recent sale in the ledger's journal. That can only be read forward, so it reads ever earlier and longer periods. */
-public record JournalCaptures(Reactor reactor, int gateways) implements BookedOperations {
+public record JournalCaptures(Reactor reactor, int gateways) {
     private static final long FIRST_PERIOD_MS = 60_000;
     private static final int GROWTH = 4;
     private static final int PAGE_ENTRIES = 1000;
 
-    @Override
-    public void find(int place, Consumer<Optional<Operation>> then, Runnable failed) {
+    /** @param id the gateway's */
+    public record Capture(OperationRef ref, String id) {}
+
+    /**
+     * It answers once, on the reactor.
+     *
+     * @param failed is run if the journal can't be read now
+     */
+    public void find(int place, Consumer<Optional<Capture>> then, Runnable failed) {
         new Search(place, then, failed).read(0, 0);
     }
 
@@ -30,11 +38,11 @@ public record JournalCaptures(Reactor reactor, int gateways) implements BookedOp
         private final List<Shard> ledgers = reactor.view().placement().shards(ShardKinds.LEDGER);
         private final long nowMs = reactor.loop().wallMs();
         private final int place;
-        private final Consumer<Optional<Operation>> then;
+        private final Consumer<Optional<Capture>> then;
         private final Runnable failed;
         private Span period = new Span(nowMs - FIRST_PERIOD_MS, Long.MAX_VALUE);
 
-        Search(int place, Consumer<Optional<Operation>> then, Runnable failed) {
+        Search(int place, Consumer<Optional<Capture>> then, Runnable failed) {
             this.place = place;
             this.then = then;
             this.failed = failed;
@@ -53,10 +61,10 @@ public record JournalCaptures(Reactor reactor, int gateways) implements BookedOp
         }
 
         private void take(JournalPage page, int ledger) {
-            Optional<Operation> found = page.rows().reversed().stream()
+            Optional<Capture> found = page.rows().reversed().stream()
                     .map(row -> row.posted().entry())
                     .filter(this::isSaleHere)
-                    .map(sale -> new Operation(
+                    .map(sale -> new Capture(
                             new OperationRef(OperationRef.Kind.CAPTURE, sale.checkout(), sale.seller(), 1),
                             sale.operation()))
                     .findFirst();

@@ -11,9 +11,9 @@ import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 
-/** No node has a profile, and the adapter closes keys. */
-class FoundClosingTest extends DoubtWorld {
-    FoundClosingTest() {
+/** No node has a --gateway-profile, and the gateway states that it closes keys. */
+class StatedClosingTest extends DoubtWorld {
+    StatedClosingTest() {
         world.gateway().showClosing();
         restartAll();
     }
@@ -68,24 +68,19 @@ class FoundClosingTest extends DoubtWorld {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "404, drop_request, paid",
-        "404, error_500_before, paid",
-        "422, drop_request, paid",
-        "422, error_500_before, pending"
-    })
-    void aCallWhoseClosingsAreRefusedGoesByTheBoundsUnlessItsStoredErrorIsInDoubt(
-            int refusal, String fault, String ending) {
+    @CsvSource({"404, drop_request", "404, error_500_before", "422, drop_request", "422, error_500_before"})
+    void aPayoutWhoseClosingsAreRefusedIsNeverMadeTwice(int refusal, String fault) {
         answer(request -> request.target().equals(HttpGateway.CLOSE_PATH), json(refusal, "{}"));
 
         in('"' + fault + "\": 1", this::payOut);
         time.passMs(59_000);
 
-        assertThat(status(PAYOUT)).isEqualTo(ending);
+        assertThat(made(OperationType.PAYOUT)).hasSize(status(PAYOUT).equals("paid") ? 1 : 0);
+        assertThat(status(PAYOUT)).isNotEqualTo("failed");
     }
 
     @Test
-    void aGatewayThatIsAddedIsTriedToo() {
+    void soDoesAGatewayThatIsAdded() {
         world.addSpareGateway();
         world.gateways().getLast().showClosing();
 
@@ -97,7 +92,7 @@ class FoundClosingTest extends DoubtWorld {
     }
 
     @Test
-    void aProfileOverridesWhatWasFound() {
+    void anOperatorsProfileWeakensIt() {
         declare(GatewayProfile.STANDARD);
         requests.clear();
 

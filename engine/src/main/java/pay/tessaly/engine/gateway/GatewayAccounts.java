@@ -1,0 +1,82 @@
+package pay.tessaly.engine.gateway;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.Placement;
+
+/**
+ * The account that each gateway is bound to, and what it has promised, as the cluster's settings have them. A key that is replayed at
+ * another account moves money again, so a binding is for good. An account that had two names would have its feed booked twice.
+ */
+public final class GatewayAccounts {
+    /** The settings of all bindings start so, and are compared as a whole when one is added. */
+    static final String PREFIX = "gateway-account/";
+
+    private static final Function<Placement, GatewayAccounts> READER = GatewayAccounts::read;
+
+    private final List<GatewayEntry> gateways;
+    private final Map<Integer, StatedProfile> bound = new HashMap<>();
+
+    public GatewayAccounts(Map<String, String> settings) {
+        gateways = GatewayRoster.in(settings).all();
+        for (GatewayEntry entry : gateways) {
+            String account = settings.get(PREFIX + entry.place());
+            String terms = settings.get(termsSetting(entry.place()));
+            if (account != null && terms != null) {
+                bound.put(entry.place(), StatedProfile.stored(account, terms));
+            }
+        }
+    }
+
+    public static GatewayAccounts of(Placement placement) {
+        return placement.derive(READER);
+    }
+
+    private static GatewayAccounts read(Placement placement) {
+        return new GatewayAccounts(placement.settings());
+    }
+
+    /** The settings that bind a gateway. */
+    public static Map<String, String> binding(int place, StatedProfile stated) {
+        return Map.of(PREFIX + place, stated.account(), termsSetting(place), stated.terms());
+    }
+
+    /** No gateway's is a prefix of another's. */
+    static String termsSetting(int place) {
+        return "gateway-" + place + "-terms";
+    }
+
+    /** The weakest that any node has read. Null until the gateway is bound. */
+    public @Nullable StatedProfile at(int place) {
+        return bound.get(place);
+    }
+
+    public @Nullable String accountAt(int place) {
+        StatedProfile stated = bound.get(place);
+        return stated == null ? null : stated.account();
+    }
+
+    /** The gateway, other than this one, that is bound to the account. */
+    public Optional<GatewayEntry> otherNameOf(String account, int place) {
+        return gateways.stream()
+                .filter(other -> other.place() != place && account.equals(accountAt(other.place())))
+                .findFirst();
+    }
+
+    /** Those whose account is still open, and isn't bound yet. */
+    public List<GatewayEntry> unbound() {
+        return gateways.stream()
+                .filter(entry -> entry.state() != GatewayEntry.State.CLOSED && !bound.containsKey(entry.place()))
+                .toList();
+    }
+
+    /** The lower of the rate that the gateway states and the one that an operator has declared, or 0 for neither. */
+    public int rateOf(GatewayEntry entry) {
+        StatedProfile stated = bound.get(entry.place());
+        return StatedProfile.lowerRate(entry.rates().all(), stated == null ? 0 : stated.rate());
+    }
+}
