@@ -15,3 +15,6 @@ plant reversal-at-full-price reconcile reconcile/Booked 'amount - step.withheld(
 plant reversed-leg-goes-back faults checkout/Compensation 'reversal.markDoneBefore();' ''
 plant reversal-ignores-chargeback faults checkout/Clawbacks 'reversal.withhold(held);' 'reversal.withhold(held == sold.split().amount() ? held : 0);'
 plant failed-reversal-stays faults checkout/Clawbacks 'else if (checkout.isFinal()' 'else if (true'
+
+# What an adapter states.
+plant watermark-ignored withheld-feed-reconcile reconcile/FeedEnds 'end.askedMs - feed.lagMs()' end.askedMs

@@ -8,6 +8,7 @@ import pay.tessaly.engine.gateway.Settlements;
  * Finds out when a feed had no rows after a given one. A short page doesn't prove that, since a proxy or an adapter can cut every page between
  * two rows. So it takes two short pages, and a probe: a request for one row alone, which has nothing to cut short, must find that row missing.
  * A probe counts only if the gateway gives a known row both before and after it, which an adapter that serves only the header doesn't.
+ * If the gateway says that its feed is behind, the probe counts for that much earlier.
  */
 final class FeedEnds {
     private static final int KEPT = 256;
@@ -78,7 +79,7 @@ final class FeedEnds {
                 isThere -> {
                     if (!isThere) {
                         lastStride = stride;
-                        confirm(end, knownSeq);
+                        confirm(new End(end.lastSeq, end.askedMs - feed.lagMs()), knownSeq);
                     } else if (nextStride <= MAX_STRIDE) {
                         probe(knownSeq, nextStride, 2 * nextStride);
                     } else {

@@ -275,7 +275,7 @@ final class FeedReader {
         boolean isRepeated = first.equals(lastMark);
         long markedMs = lastMarkMs;
         lastMark = first;
-        lastMarkMs = nowMs;
+        lastMarkMs = nowMs - settlements.lagMs();
         if (!first.equals(feed)) {
             if (!isRepeated) {
                 if (isCheck) {

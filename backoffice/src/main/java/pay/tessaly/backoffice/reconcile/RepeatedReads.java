@@ -37,6 +37,11 @@ final class RepeatedReads implements Settlements {
     }
 
     @Override
+    public long lagMs() {
+        return feed.lagMs();
+    }
+
+    @Override
     public void readReference(String operation, Consumer<String> then, Runnable failed) {
         feed.readReference(operation, then, failed);
     }

@@ -44,6 +44,8 @@ public final class HttpSettlements implements Settlements {
     /** How many requests are waiting out a rate limit. */
     private int throttled;
 
+    private long lagMs;
+
     /**
      * @param parser parses a large page, so that it holds up no reactor
      * @param reactor the endpoint's, to which the parser hands back
@@ -97,6 +99,11 @@ public final class HttpSettlements implements Settlements {
                     }
                 },
                 failed);
+    }
+
+    @Override
+    public long lagMs() {
+        return lagMs;
     }
 
     public static Request request(long afterSeq, int limit, String key) {
@@ -157,6 +164,7 @@ public final class HttpSettlements implements Settlements {
     private void send(Request request, long waitedMs, Consumer<String> failed, Consumer<Response> then) {
         endpoint.send(request, TIMEOUT_MS, response -> {
             if (response.status() == 200) {
+                lagMs = Watermark.lagMs(response.headers()).orElse(0);
                 then.accept(response);
             } else if (response.status() != 0
                     && waitedMs < (response.status() == 429 ? RATE_LIMIT_PATIENCE_MS : LAST_PAUSE_MS)) {

@@ -204,6 +204,11 @@ public interface Settlements {
         peek(seq - 1, 1, rows -> then.accept(rows.hasNext()), failed);
     }
 
+    /** How far the {@link Watermark} of its latest answer was behind, or 0 if that had none. The feed may lack rows for so long. */
+    default long lagMs() {
+        return 0;
+    }
+
     /**
      * Asks for the reference of a row's operation, which is empty if the gateway shows none. It answers once, on the reactor.
      *

@@ -2,6 +2,7 @@ package pay.tessaly.gatewaysimulator.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,6 @@ import pay.tessaly.http.Response;
 /** Takes a call of the protocol through the weather: silence, capacity, one fault, then its latency. */
 final class PaymentApi implements Handler {
     private static final int SETTLEMENT_ROWS_MAX = 100_000;
-    private static final Headers CSV = Headers.of("content-type", "text/csv; charset=utf-8");
     private static final Response THROTTLED = new Refusal(429, "rate_limited", "too many calls").response();
     private static final Response THROTTLED_WITH_HINT =
             new Response(429, Headers.of("content-type", "application/json", "retry-after", "1"), THROTTLED.body());
@@ -114,6 +114,13 @@ final class PaymentApi implements Handler {
         }
     }
 
+    /** Each row is written with its operation's outcome, so the feed is always whole. */
+    private Response settlements(long after, int limit) {
+        String watermark = Instant.ofEpochMilli(worker.nowUs() / 1000).toString();
+        return new Response(
+                200, Headers.of("content-type", "text/csv; charset=utf-8", "tpay-watermark", watermark), book.feed.csv(after, limit));
+    }
+
     /** A read has no effect until it finishes, when it shows the state of that moment. */
     private Work read(CallKind kind, Request request) {
         return switch (kind) {
@@ -144,7 +151,7 @@ final class PaymentApi implements Handler {
                 Query query = Query.of(request);
                 long after = query.number("after", 0, 0, Long.MAX_VALUE);
                 int limit = (int) query.number("limit", 1000, 1, SETTLEMENT_ROWS_MAX);
-                yield new Work.Answer("", () -> new Response(200, CSV, book.feed.csv(after, limit)));
+                yield new Work.Answer("", () -> settlements(after, limit));
             }
             default -> throw Refusal.notFound("there is no such call");
         };

@@ -11,6 +11,7 @@ import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.simulation.finance.IdleGateway;
 import pay.tessaly.simulation.reconcile.CarelessFeed;
 import pay.tessaly.simulation.reconcile.EmptiedFeed;
+import pay.tessaly.simulation.reconcile.WithheldFeed;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.World;
 
@@ -43,6 +44,7 @@ final class GatewayVariants {
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
                         variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
                         variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve),
+                        variants(plain, "withheld-feed-", Map.of("reconcile", 2), WithheldFeed::serve),
                         variants(plain, SECOND, GatewayVariants::atSecondGateway))
                 .flatMap(Function.identity());
     }

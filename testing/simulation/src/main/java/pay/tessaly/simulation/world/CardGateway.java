@@ -3,6 +3,7 @@ package pay.tessaly.simulation.world;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.gateway.StatedProfile;
+import pay.tessaly.engine.gateway.Watermark;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.gatewaysimulator.model.DumpPage;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -273,7 +275,13 @@ public final class CardGateway implements Surroundings {
             return response;
         }
         List<String> fields = new ArrayList<>(List.of("date", HttpDates.format(nowUs() / 1000 + dateErrorMs)));
-        response.headers().forEach((name, value) -> Collections.addAll(fields, name, value));
+        response.headers()
+                .forEach((name, value) -> Collections.addAll(
+                        fields,
+                        name,
+                        name.equals(Watermark.HEADER)
+                                ? Instant.parse(value).plusMillis(dateErrorMs).toString()
+                                : value));
         return new Response(response.status(), Headers.of(fields.toArray(String[]::new)), response.body());
     }
 

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import tools.jackson.databind.JsonNode;
 
@@ -123,16 +122,6 @@ class ForeignRowsTest extends DoubtWorld {
                                 .mapToLong(type -> type.equals("capture") ? 1000 : -1000)
                                 .sum(),
                 openBreaks);
-    }
-
-    @Test
-    @ExpectedToFail(value = "lasting-cut-passes-for-the-end", withExceptions = AssertionError.class)
-    void aRowThatIsOnlyWithheldOpensNoBreak() {
-        addRow();
-        order(CHECKOUT, "tok");
-        time.passMs(60_000);
-
-        assertThat(breaks()).isEmpty();
     }
 
     private void settleADeclinedPayout() {
