@@ -17,7 +17,7 @@ The other edge was worse: a January file that lacked that row passed.
 | Search the feed near the two edges | Rows aren't in the order of their dates, and an outage can put days between a row and its posting |
 | Excuse whatever has no row in the period | One pass instead of two, but a feed that has lost its rows would excuse every file |
 
-An adapter may write the present time in each answer. So the first row is read twice, a second apart, and such a feed's dates are left out, with a warning. `check-gateway` fails it.
+An adapter may write the present time in each answer. So the first row is read twice, a second apart, and such a feed's dates are left out, with a warning. `check-gateway` fails it. We first compared the two reads exactly, and so distrusted an adapter whose true times differed by a millisecond of rounding.
 
 **Cost.** One pass over the feed for a file with a period, and a second if it lacks a row.
 

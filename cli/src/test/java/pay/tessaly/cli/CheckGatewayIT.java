@@ -34,7 +34,7 @@ class CheckGatewayIT {
     private static final Map<String, String> ENVIRONMENT =
             Map.of("TPAY_GATEWAY_KEY", "key", "TPAY_WEBHOOK_SECRET", SECRET);
     private static final String PROFILE =
-            "{'held_up_ms': 500, 'search_lag_ms': 2000, 'lists_captures': true, 'promises_bounds': true, 'closes_keys': true, 'failure_rows': true}";
+            "{'held_up_ms': 500, 'search_lag_ms': 2000, 'lists_captures': true, 'promises_bounds': true, 'closes_keys': true}";
 
     /** The check that must fail, the simulator's breaches, its weather, and what the check must say. */
     private static final String BREACHES = """
@@ -71,19 +71,18 @@ class CheckGatewayIT {
     }
 
     @Test
-    void saysWhatOnlyTheGatewayCouldPreventAndVouchesForNoMissingProfile() throws Exception {
+    void failsAGatewayThatServesNoProfileOrIgnoresChargebacks() throws Exception {
         try (GatewayServer gateway = gateway("{}", "{}", List.of())) {
             takeBackACapture(gateway, "/sim/chargebacks");
+            new AdminClient(urlOf(gateway), "key").require("PUT", "/sim/profile", "{\"withheld\": true}");
 
             Map<String, Finding> findings = CommandLine.populateCommand(
                             new CheckGatewayCommand(), urlOf(gateway).toString(), "--token=tok_visa", "--watch=1")
                     .run(ENVIRONMENT::get);
 
-            assertThat(List.of("disputes", "profile", "failures"))
-                    .extracting(name -> findings.get(name).verdict())
-                    .containsOnly(Finding.Verdict.LIMITED);
-            assertThat(findings.get("closes_keys").verdict()).isEqualTo(Finding.Verdict.PASSED);
-            assertThat(findings.values()).extracting(Finding::verdict).doesNotContain(Finding.Verdict.FAILED);
+            assertThat(findings.keySet())
+                    .filteredOn(name -> findings.get(name).verdict() == Finding.Verdict.FAILED)
+                    .containsExactly("profile", "disputes");
         }
     }
 
@@ -203,6 +202,7 @@ class CheckGatewayIT {
                         .send("PUT", "/sim/breaches", json(breaches))
                         .isOk())
                 .isTrue();
+        new AdminClient(urlOf(gateway), "key").require("PUT", "/sim/profile", "{\"held_up_ms\": 500}");
         return gateway;
     }
 

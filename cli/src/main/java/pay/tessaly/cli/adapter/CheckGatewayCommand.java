@@ -7,7 +7,6 @@ import java.net.URI;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -17,6 +16,7 @@ import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Output;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.HttpSettlements;
+import pay.tessaly.engine.gateway.StatedProfile;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.EventLoops;
@@ -114,16 +114,26 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         if (samples < 1 || samples > MAX_SAMPLES || watchS < 1) {
             throw CommandFailure.misuse("--samples must be 1 to " + MAX_SAMPLES + ", and --watch at least 1");
         }
+        GatewayProfile weaker = declared.profile();
+        long mostKeyTtlMs = declared.keyTtlMs();
         EventLoopGroup loops = EventLoops.create("check", 1);
         try {
-            Adapter adapter = connect(loops.next(), secret(environment, "TPAY_GATEWAY_KEY"));
+            EventLoop loop = loops.next();
+            // It uses the nodes' own HTTP client, so that it also shows whether the two can talk.
+            HttpClient client = new HttpClient(loop, url, null, Protocol.NEGOTIATED);
+            DateCheck dates = new DateCheck(
+                    (request, timeoutMs, then) -> loop.execute(() -> client.send(request, timeoutMs, then)));
+            Adapter adapter =
+                    new Adapter(dates, secret(environment, "TPAY_GATEWAY_KEY"), GatewayProfile.STANDARD, TIMEOUT_MS);
+            requireReachable(adapter);
             CallbackCheck callbacks = null;
             if (callbackPort != null) {
                 CallbackCheck taker = new CallbackCheck(new WebhookSecret(secret(environment, "TPAY_WEBHOOK_SECRET")));
                 HttpServer.start(loops, new InetSocketAddress("127.0.0.1", callbackPort), null, _ -> taker);
                 callbacks = taker;
             }
-            Map<String, Finding> findings = runAll(checks(adapter));
+            Map<String, Finding> findings = runAll(checks(adapter, weaker, mostKeyTtlMs));
+            findings.put("date", dates.finding());
             findings.put(
                     "callbacks", callbacks == null ? Finding.untested("give --callback-port") : callbacks.finding());
             return findings;
@@ -132,15 +142,8 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         }
     }
 
-    /** It uses the nodes' own HTTP client, so that it also shows whether the two can talk. */
-    private Adapter connect(EventLoop loop, String key) {
-        HttpClient client = new HttpClient(loop, url, null, Protocol.NEGOTIATED);
-        Adapter adapter = new Adapter(
-                (request, timeoutMs, then) -> loop.execute(() -> client.send(request, timeoutMs, then)),
-                key,
-                Objects.requireNonNullElse(declared.profile(), GatewayProfile.STANDARD),
-                TIMEOUT_MS);
-        Request firstRow = HttpSettlements.request(0, 1, key);
+    private void requireReachable(Adapter adapter) {
+        Request firstRow = HttpSettlements.request(0, 1, adapter.key());
         int status = 0;
         for (int tries = 0; status == 0 && tries < REACH_TRIES; tries++) {
             status = adapter.exchange(firstRow).status();
@@ -148,15 +151,34 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         if (status == 0 || status == 401) {
             throw new CommandFailure(url + (status == 0 ? " doesn't answer" : " refuses TPAY_GATEWAY_KEY"));
         }
-        return declared.profile() != null
-                ? adapter
-                : new Adapter(adapter.endpoint(), key, ClosingCheck.foundAt(adapter), TIMEOUT_MS);
     }
 
-    private Map<String, Supplier<Finding>> checks(Adapter adapter) {
-        var protocol = new ProtocolChecks(adapter, sandbox);
-        var profile = new ProfileChecks(adapter, sandbox, samples, watchS * 1000L, declared.keyTtlMs());
+    /** Without a profile it goes on with the usual one, so that one run shows all that the adapter lacks. */
+    private Map<String, Supplier<Finding>> checks(Adapter bare, @Nullable GatewayProfile weaker, long mostKeyTtlMs) {
         Map<String, Supplier<Finding>> checks = new LinkedHashMap<>();
+        StatedProfile stated;
+        try {
+            stated = AccountCheck.profileOf(bare);
+        } catch (Breach missing) {
+            checks.put("profile", () -> new Finding(Finding.Verdict.FAILED, String.valueOf(missing.getMessage())));
+            checks.put("account", () -> Finding.untested("the profile names the account"));
+            addCallChecks(bare, mostKeyTtlMs, checks);
+            return checks;
+        }
+        GatewayProfile promises =
+                weaker == null ? stated.promises() : stated.promises().and(weaker);
+        Adapter unnamed = new Adapter(bare.endpoint(), bare.key(), promises, TIMEOUT_MS);
+        checks.put("profile", () -> Finding.passed("it is served; the checks below can disprove it, but not prove it"));
+        checks.put("account", new AccountCheck(unnamed, sandbox, stated.account())::run);
+        addCallChecks(
+                AccountCheck.naming(unnamed, stated.account()), Math.min(stated.keyTtlMs(), mostKeyTtlMs), checks);
+        return checks;
+    }
+
+    private void addCallChecks(Adapter adapter, long keyTtlMs, Map<String, Supplier<Finding>> checks) {
+        var protocol = new ProtocolChecks(adapter, sandbox);
+        var profile = new ProfileChecks(adapter, sandbox, samples, watchS * 1000L, keyTtlMs);
+        var times = new FeedTimesCheck(protocol);
         checks.put("credentials", protocol::credentials);
         checks.put("rejections", protocol::rejections);
         checks.put("idempotency", protocol::idempotency);
@@ -168,25 +190,18 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         checks.put("challenge", protocol::challenge);
         checks.put("passed_at", new PassCheck(adapter, sandbox.passedAuthorization)::run);
         checks.put("settlements", protocol::settlements);
+        checks.put("created_at", times::createdAt);
+        checks.put("watermark", times::watermark);
         // It goes first and alone, since it looks at the feed's last operations, and the others make many.
         Finding failures = findingOf(new FailureCheck(protocol)::run);
         checks.put("failures", () -> failures);
         checks.put("disputes", new DisputeCheck(protocol)::run);
-        checks.put("profile", this::profileFinding);
         checks.put("closes_keys", new ClosingCheck(adapter, sandbox, watchS * 1000L)::run);
         checks.put("key_ttl", profile::keyTtl);
         checks.put("search_lag_ms", profile::searchLag);
         checks.put("lists_captures", profile::listsCaptures);
         checks.put("held_up_ms", profile::heldUp);
         checks.put("promises_bounds", profile::storedErrors);
-        return checks;
-    }
-
-    private Finding profileFinding() {
-        return declared.profile() != null
-                ? Finding.passed("it is declared; the checks below can disprove it, but not prove it")
-                : Finding.limited("none is declared, so nodes assume the standard bounds, which no run can prove; "
-                        + "write one from the provider's documents, and give --gateway-profile");
     }
 
     private static Map<String, Finding> runAll(Map<String, Supplier<Finding>> checks) {

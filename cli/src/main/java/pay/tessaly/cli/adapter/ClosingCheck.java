@@ -2,7 +2,6 @@ package pay.tessaly.cli.adapter;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.HttpGateway;
@@ -18,18 +17,6 @@ import tools.jackson.databind.JsonNode;
  */
 record ClosingCheck(Adapter adapter, Sandbox sandbox, long watchMs) {
     private static final int RACES = 4;
-    private static final int TRIALS = 3;
-    private static final String TRIAL_KEY = "check:a:::1";
-
-    /** What nodes without a profile go by, once they have tried the call out. */
-    static GatewayProfile foundAt(Adapter adapter) {
-        Response answer = Response.NO_ANSWER;
-        for (int tries = 0; tries < TRIALS && Adapter.saysNothing(answer); tries++) {
-            answer = adapter.exchange(closing(adapter, TRIAL_KEY, TRIAL_KEY));
-        }
-        return GatewayProfile.STANDARD.with(
-                answer.status() == 200 ? Set.of(GatewayProfile.Feature.CLOSES_KEYS) : Set.of());
-    }
 
     private static Request closing(Adapter adapter, String key, String reference) {
         return HttpGateway.closing(key, reference, "Bearer " + adapter.key());
@@ -37,10 +24,8 @@ record ClosingCheck(Adapter adapter, Sandbox sandbox, long watchMs) {
 
     Finding run() {
         if (!adapter.profile().has(GatewayProfile.Feature.CLOSES_KEYS)) {
-            return Finding.limited("it isn't offered, so a payment in doubt "
-                    + (adapter.profile().promisesBounds()
-                            ? "waits, and can be made twice if the search lags while keys are dropped"
-                            : "may need an operator"));
+            return Finding.limited(
+                    "it isn't offered, so a refund or payout whose outcome is unknown may need an operator");
         }
         Supplier<Order> orders = sandbox.ordersInTurn(adapter);
         Parallel.times(Sandbox.CALLS, () -> showsWhatWasMade(orders.get()));

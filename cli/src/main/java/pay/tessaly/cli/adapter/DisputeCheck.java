@@ -55,10 +55,11 @@ final class DisputeCheck {
         String status = Adapter.eventually(
                 "the outcome of a refund of disputed money",
                 () -> Optional.of(Adapter.statusOf(adapter.read(order, made))).filter(now -> !now.equals("pending")));
-        return status.equals("declined")
-                ? Finding.passed("a refund of money that a chargeback has taken is declined")
-                : Finding.limited(capture.path("id").asString() + " was refunded after its chargeback, so a refund "
-                        + "that crosses a chargeback pays the shopper twice, and becomes a break");
+        Breach.unless(
+                status.equals("declined"),
+                () -> capture.path("id").asString() + " was refunded after its chargeback, so a refund "
+                        + "that crosses a chargeback would pay the shopper twice");
+        return Finding.passed("a refund of money that a chargeback has taken is declined");
     }
 
     private void note(Settlements.Row row) {

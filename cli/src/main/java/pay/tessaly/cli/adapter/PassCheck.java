@@ -23,10 +23,9 @@ record PassCheck(Adapter adapter, @Nullable String passed) {
                 authorization.path("type").asString("").equals("authorization")
                         && Adapter.statusOf(authorization).equals("succeeded"),
                 () -> "--passed-authorization is no authorization that has succeeded: " + authorization);
-        if (!authorization.hasNonNull("passed_at")) {
-            return Finding.limited("a pass has no passed_at, so one that nobody reports can time out "
-                    + "if the gateway can't be read at the deadline");
-        }
+        Breach.unless(
+                authorization.hasNonNull("passed_at"),
+                () -> "a pass has no passed_at, so one that is read only after its deadline times out");
         String text = authorization.path("passed_at").asString("");
         try {
             Breach.unless(

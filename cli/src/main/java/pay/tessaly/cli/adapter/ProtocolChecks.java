@@ -236,13 +236,17 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
     /** @param isFinished false if its rest has yet to be read */
     private record Page(List<Settlements.Row> rows, boolean isFinished) {}
 
-    /** Read as a node reads it. */
-    private Page page(long afterSeq, int limit) {
-        Settlements feed = new HttpSettlements(
+    /** As a node reads it. */
+    HttpSettlements feed() {
+        return new HttpSettlements(
                 adapter.endpoint(),
                 adapter.key(),
                 (delayMs, task) -> CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS)
                         .execute(task));
+    }
+
+    private Page page(long afterSeq, int limit) {
+        Settlements feed = feed();
         return Adapter.eventually("a page of the settlement feed", () -> {
             CompletableFuture<Optional<Iterator<Settlements.Row>>> answer = new CompletableFuture<>();
             feed.read(

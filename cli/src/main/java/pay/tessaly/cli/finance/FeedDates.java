@@ -2,24 +2,22 @@ package pay.tessaly.cli.finance;
 
 import static pay.tessaly.cli.remote.Remote.fields;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.settlement.FeedRow;
 import pay.tessaly.cli.settlement.SettlementFile;
+import pay.tessaly.engine.gateway.DatedRow;
 import tools.jackson.databind.JsonNode;
 
 /** The feeds' rows by their {@code created_at}. The provider cuts its files by that, and the ledger may post a row in another period. */
 final class FeedDates {
     private static final String ROWS = "/v1/reconciliation/rows";
     private static final int PAGE_ROWS = 5000;
-
-    /** A clock that counts whole seconds has moved on by then. */
-    private static final Duration BETWEEN_READS = Duration.ofMillis(1100);
 
     private final Remote remote;
     private final List<String> gateways = new ArrayList<>();
@@ -45,16 +43,22 @@ final class FeedDates {
     }
 
     private boolean hasLastingDates(String gateway) throws InterruptedException {
-        JsonNode first = firstRow(gateway);
-        if (first.isMissingNode()) {
+        Optional<Instant> first = firstDate(gateway);
+        if (first.isEmpty()) {
             return true;
         }
-        Thread.sleep(BETWEEN_READS);
-        return first.equals(firstRow(gateway));
+        Thread.sleep(DatedRow.BETWEEN_READS);
+        return firstDate(gateway)
+                .filter(again -> DatedRow.lasts(first.get(), again))
+                .isPresent();
     }
 
-    private JsonNode firstRow(String gateway) throws InterruptedException {
-        return remote.get(ROWS, fields("gateway", gateway, "limit", 1)).at("/rows/0");
+    private Optional<Instant> firstDate(String gateway) throws InterruptedException {
+        return remote.get(ROWS, fields("gateway", gateway, "limit", 1))
+                .at("/rows/0/created_at")
+                .asStringOpt()
+                .filter(time -> !time.isEmpty())
+                .map(Instant::parse);
     }
 
     /** A failure's row is left out, since a file needn't have it. */

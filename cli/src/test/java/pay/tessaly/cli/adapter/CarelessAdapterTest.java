@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +31,7 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.HttpClient;
+import pay.tessaly.http.HttpDates;
 import pay.tessaly.http.Protocol;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -62,7 +64,7 @@ class CarelessAdapterTest {
                         timeoutMs,
                         answer -> then.accept(new Response(
                                 answer.status(),
-                                Headers.JSON,
+                                answer.headers(),
                                 outward.apply(answer.bodyText()).getBytes(UTF_8))))),
                 "key",
                 GatewayProfile.STANDARD,
@@ -206,7 +208,7 @@ class CarelessAdapterTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             , "passed_at": "2020-01-07T09:30:00+01:00" | PASSED
-            , "other": 1                               | LIMITED
+            , "other": 1                               | has no passed_at
             , "passed_at": 1578385800                  | RFC 3339
             , "passed_at": "2920-01-07T09:30:00Z"      | in the future
             """)
@@ -341,6 +343,92 @@ class CarelessAdapterTest {
                 .isEqualTo(Finding.Verdict.PASSED);
         assertThatThrownBy(new FailureCheck(new ProtocolChecks(careless, sandbox))::run)
                 .hasMessageContaining("the feed has no row for that");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/v1/authorizations",
+                "/v1/captures",
+                "/v1/voids",
+                "/v1/refunds",
+                "/v1/payouts",
+                "/v1/operations",
+                "/v1/settlements"
+            })
+    void anotherAccountMustBeRefusedAtEveryCall(String path) {
+        Adapter careless = adapter(
+                request -> request.target().startsWith(path) ? withoutAccount(request) : request, answer -> answer);
+
+        assertThatThrownBy(new AccountCheck(
+                        careless, sandbox, AccountCheck.profileOf(careless).account())::run)
+                .hasMessageContainingAll(path, "not 421");
+    }
+
+    @Test
+    void aRefusedRequestMustMakeNothing() {
+        Adapter plain = adapter(request -> request, answer -> answer);
+        Adapter actsAnyway = new Adapter(
+                (request, timeoutMs, then) -> plain.endpoint()
+                        .send(
+                                withoutAccount(request),
+                                timeoutMs,
+                                answer -> then.accept(
+                                        request.headers().get("tpay-account") == null
+                                                ? answer
+                                                : new Response(421, Headers.NONE, new byte[0]))),
+                plain.key(),
+                plain.profile(),
+                plain.timeoutMs());
+
+        assertThatThrownBy(new AccountCheck(actsAnyway, sandbox, "acct")::run)
+                .hasMessageContaining("yet made an operation");
+        assertThatThrownBy(new AccountCheck(plain, sandbox, "earlier")::run)
+                .hasMessageContaining("its account was earlier");
+    }
+
+    private static Request withoutAccount(Request request) {
+        return request.method().equals("GET")
+                ? Request.get(request.target(), Headers.of("authorization", "Bearer key"))
+                : withKey(request, request.headers().get("idempotency-key"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "200, now, PASSED",
+        "404, '', no Date",
+        "200, 'Tue, 07 Jan 2020 09:30:00 GMT', is wrong",
+        "502, '', PASSED"
+    })
+    void eachAnswerMustHaveTheTime(int status, String date, String expected) {
+        Headers headers = Headers.of(
+                "date", date.replace("now", HttpDates.format(Instant.now().toEpochMilli())));
+        DateCheck check = new DateCheck((_, _, then) -> then.accept(new Response(status, headers, new byte[0])));
+
+        check.send(Request.get("/", Headers.NONE), 1, _ -> {});
+
+        assertThat(check.finding().toString()).contains(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"yesterday, must be an RFC 3339 time", "now, no period can be cut"})
+    void aRowMustKeepItsTime(String time, String breach) {
+        Adapter careless = adapter(
+                request -> request,
+                answer -> answer.replaceAll(
+                        "(?m),[0-9-]+T[0-9:.]+Z$",
+                        ',' + time.replace("now", Instant.now().toString())));
+
+        assertThatThrownBy(new FeedTimesCheck(new ProtocolChecks(careless, sandbox))::createdAt)
+                .hasMessageContaining(breach);
+    }
+
+    @Test
+    void aWatermarkMustNotPassARowThatIsWithheld() {
+        Adapter withholds = adapter(request -> request, answer -> answer.replaceAll("(?m)^[0-9]+,op.*\\R", ""));
+
+        assertThatThrownBy(new FeedTimesCheck(new ProtocolChecks(withholds, sandbox))::watermark)
+                .hasMessageContaining("lacks its row");
     }
 
     private void takeBackACapture(Adapter adapter, String control, String rowType) {

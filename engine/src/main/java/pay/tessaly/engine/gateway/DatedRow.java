@@ -1,6 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param createdAt null unless the row has an RFC 3339 time there
  */
 public record DatedRow(Settlements.Row row, @Nullable Instant createdAt) {
+    /** A clock that counts whole seconds has moved on by then. */
+    public static final Duration BETWEEN_READS = Duration.ofMillis(1100);
+
+    /** An adapter that works a row's true time out anew for each answer may round it differently. */
+    private static final Duration ROUNDING = Duration.ofMillis(500);
+
     private static final int CREATED_AT = FeedPage.COLUMNS.size();
+
+    /** Whether two reads of one row, {@link #BETWEEN_READS} apart, gave its own time and not the present. */
+    public static boolean lasts(Instant first, Instant again) {
+        return Duration.between(first, again).abs().compareTo(ROUNDING) <= 0;
+    }
 
     static DatedRow of(long seq, Cells cells, int columns) {
         String[] texts = cells.texts();

@@ -139,7 +139,7 @@ public record GatewayProfile(
     }
 
     /** Only what both promise. */
-    GatewayProfile and(GatewayProfile other) {
+    public GatewayProfile and(GatewayProfile other) {
         return new GatewayProfile(
                 Math.max(heldUpMs, other.heldUpMs),
                 Math.max(searchLagMs, other.searchLagMs),

@@ -118,7 +118,9 @@ final class PaymentApi implements Handler {
     private Response settlements(long after, int limit) {
         String watermark = Instant.ofEpochMilli(worker.nowUs() / 1000).toString();
         return new Response(
-                200, Headers.of("content-type", "text/csv; charset=utf-8", "tpay-watermark", watermark), book.feed.csv(after, limit));
+                200,
+                Headers.of("content-type", "text/csv; charset=utf-8", "tpay-watermark", watermark),
+                book.feed.csv(after, limit));
     }
 
     /** A read has no effect until it finishes, when it shows the state of that moment. */
