@@ -18,3 +18,4 @@ plant failed-reversal-stays faults checkout/Clawbacks 'else if (checkout.isFinal
 
 # What an adapter states.
 plant watermark-ignored withheld-feed-reconcile reconcile/FeedEnds 'end.askedMs - feed.lagMs()' end.askedMs
+plant failed-reread-dropped old-failures reconcile/Rereading 'unread.add(old);' ''

@@ -2,15 +2,18 @@ package pay.tessaly.simulation.suite;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
+import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.payments.BrokenBounds;
 import pay.tessaly.simulation.payments.CrashedProofs;
 import pay.tessaly.simulation.payments.DeclaredProfile;
 import pay.tessaly.simulation.payments.HandedProofs;
 import pay.tessaly.simulation.payments.StuckCalls;
 import pay.tessaly.simulation.payments.SwappedAccount;
+import pay.tessaly.simulation.reconcile.OldFailures;
 import pay.tessaly.simulation.split.LateHolds;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Shape;
@@ -79,6 +82,17 @@ public final class GatewaySuites {
                                         LateHolds::shape,
                                         world -> List.of(new LateHolds(world), new ReplicasAgree(world))),
                                 1),
+                        new Listed(
+                                new Suite(
+                                        "old-failures",
+                                        time -> Shape.small(time).withKeyTtlMs(DAY_MS),
+                                        world -> List.of(
+                                                new OldFailures(world),
+                                                new Faults(world),
+                                                new Upgrade(world),
+                                                new ReplicasAgree(world)),
+                                        FeatureLevel.V0_6),
+                                6),
                         new Listed(
                                 new Suite(
                                         "declared-profile",
