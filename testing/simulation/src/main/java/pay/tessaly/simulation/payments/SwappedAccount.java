@@ -20,6 +20,8 @@ public record SwappedAccount(World world) implements Scenario {
         world.watchGateway();
         restartAll();
         Violation.unless(world.time().passUntil(world::isReady, 60_000), "the cluster didn't come back: %s", world);
+        // After a restart of all nodes, the shards take no order until they have read the feed.
+        world.time().passMs(10_000);
         swapUnder("running", "{\"account\": \"another\"}", false);
         swapUnder("restarted", "{\"account\": \"another\"}", true);
         swapUnder("unstated", "{\"withheld\": true}", true);
