@@ -16,9 +16,9 @@ each success makes room for about seven more. That holds for payouts, cancels an
 How places are counted has [a history of its own](burst-of-refunds-outruns-the-first-36.md).
 The cost is refusals where hundreds come at once, at a gateway whose answers take over a second. A service that takes fewer than 33 calls in a minute can still make the first ones late: nothing shows that before a call has been accepted.
 
-So can a gateway that takes only two or three requests a second in all, and queues the rest. Its first calls time out in that queue, and their look-ups lengthen it: 20 of 32 were late at two a second, and none at five.
-Giving every refund the longest timeout, 20 s in place of 5, was built, and then none of the 32 was late. It wasn't kept: each lost refund would wait 15 s longer, and a brownout at full size wasn't run with that.
-A long timeout only while answers grow slower is left to try. `StuckPaymentsTest.evenIfItTakesTwoRequestsASecondInAll` is expected to fail.
+So did a gateway that took only two or three requests a second in all, and queued the rest: 20 of 32 were late at two a second, and none at five. We blamed the look-ups of calls that had timed out in that queue.
+Giving every refund the longest timeout, 20 s in place of 5, was built, and then none of the 32 was late. It wasn't kept, since each lost refund would wait 15 s longer.
+The test passed with the very commit that ended [the endless rereading](late-failure-without-callback-is-unseen.md), which had asked for two to five reads a second in the same queue. None was then late in six seeds at two a second, or in two at one. `StuckPaymentsTest.andAtAGatewayThatQueuesThem` shows it.
 
 **With a declared `refund_rate` or `rate`,** the [budget](../gateway-budget.md) accepts only what can end in time, from the first refund on.
 

@@ -11,7 +11,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -235,7 +234,7 @@ class StuckPaymentsTest extends ShopWorld {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {5, 20})
+    @ValueSource(ints = {2, 5, 20})
     void andAtAGatewayThatQueuesThem(int perS) {
         shop.sell(100, 6000);
         time.passMs(2000);
@@ -244,12 +243,6 @@ class StuckPaymentsTest extends ShopWorld {
         time.passMs(75_000);
 
         refunds.expectNoneLate();
-    }
-
-    @Test
-    @ExpectedToFail(value = "burst-of-refunds-ends-late", withExceptions = AssertionError.class)
-    void evenIfItTakesTwoRequestsASecondInAll() {
-        andAtAGatewayThatQueuesThem(2);
     }
 
     @Test
