@@ -30,3 +30,4 @@ plant transfer-unaudited carts saga/Sagas 'effects.accepted(transfer.act());' ''
 plant audit-page-skips carts finance/AuditFeed 'lines.isEmpty() || lines.getLast().end() == ends[shard]' true
 plant summary-card-gross carts journal/Turnover '!entry.funding().isEmpty()' false
 plant cardless-part-unnamed carts-restore checkout/Refunds '.mapToLong(Part::bit)' '.filter(part -> !isFunded(checkout, part.leg)).mapToLong(Part::bit)'
+plant hold-sends-no-event warehouse events/Event 'Finance.isHoldEvent(item.key())' false

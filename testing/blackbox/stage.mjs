@@ -12,6 +12,7 @@ const READERS = 48;
 const PROBES = 40;
 /** A webhook that an earlier release added doesn't get these. */
 const TYPES_SINCE_0_5 = ["checkout.authorized", "adjustment.posted", "run.finished"];
+const TYPES_SINCE_0_7 = ["hold.placed", "hold.released", "audit.recorded"];
 /** A run that leaves more of its shoppers out was too light to prove anything. */
 const MAX_LEFT_OUT_SHARE = 0.05;
 
@@ -98,7 +99,10 @@ export class Stage {
     traffic.optsIn = (scenario.optsIn ?? false) && !rig.isFoundedOn("0.2");
     traffic.alwaysResumes = scenario.throttles ?? false;
     await receiveWebhooks(rig, deliveries);
-    if (["0.2", "0.3", "0.4"].some((release) => rig.isFoundedOn(release))) script.unsentTypes = TYPES_SINCE_0_5;
+    if (["0.5", "0.6"].some((release) => rig.isFoundedOn(release))) script.unsentTypes = TYPES_SINCE_0_7;
+    if (["0.2", "0.3", "0.4"].some((release) => rig.isFoundedOn(release))) {
+      script.unsentTypes = [...TYPES_SINCE_0_5, ...TYPES_SINCE_0_7];
+    }
     await rig.gateway("PUT", "/sim/weather", faulty(0.02));
     this.follow();
     const accountants = new Accountants(rig, this.journal, `${this.seed}/${this.name}`);

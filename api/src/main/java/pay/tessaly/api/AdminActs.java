@@ -41,7 +41,7 @@ public record AdminActs(Exchange exchange) {
             case "restore" -> Act.of("restore.advanced", isRemoval() ? "finish" : name);
             default -> Act.of(word(2).replaceFirst("s$", "") + '.' + done(), name);
         };
-        return act.by(Requesters.of(exchange));
+        return act.by(Requesters.of(exchange)).askedAs(AuditedRequest.of(exchange));
     }
 
     private String ofNode() {

@@ -29,7 +29,12 @@ public final class Requesters {
 
     /** For a command that has no place for who asked. */
     public static Encodable sign(Exchange exchange, Encodable command) {
-        return isKept(exchange) ? Signature.sign(of(exchange), command) : command;
+        return isKept(exchange) ? new Signature(of(exchange), "").on(command) : command;
+    }
+
+    /** For a change that leaves no trace at a gateway, and whose audit record must therefore say how to repeat it. */
+    public static Encodable signWithRequest(Exchange exchange, Encodable command) {
+        return isKept(exchange) ? new Signature(of(exchange), AuditedRequest.of(exchange)).on(command) : command;
     }
 
     /** For a step that a shop's own system takes by the million. If the order's key asks alone, the order's record names who did it. */

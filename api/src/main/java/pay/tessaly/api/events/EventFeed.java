@@ -78,14 +78,16 @@ public final class EventFeed implements FeedPager.Feed<Event> {
     }
 
     static List<String> allTypes(Exchange exchange) {
-        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5) ? EventTypes.ALL : EventTypes.BEFORE_0_5;
+        return EventTypes.at(exchange.placement().featureLevel());
     }
 
     static List<String> requireKnown(Exchange exchange, List<String> types) {
         if (!EventTypes.ALL.containsAll(types)) {
             throw Problem.invalid("types", "must be among " + String.join(", ", EventTypes.ALL));
         }
-        if (exchange.isRead() || !EventTypes.BEFORE_0_5.containsAll(types)) {
+        if (!EventTypes.BEFORE_0_7.containsAll(types)) {
+            exchange.requireLevel(FeatureLevel.V0_7);
+        } else if (exchange.isRead() || !EventTypes.BEFORE_0_5.containsAll(types)) {
             exchange.requireLevel(FeatureLevel.V0_5);
         }
         return types;

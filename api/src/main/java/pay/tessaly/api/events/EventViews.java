@@ -2,6 +2,11 @@ package pay.tessaly.api.events;
 
 import static java.util.Objects.requireNonNull;
 
+import pay.tessaly.money.saga.TimeSeries;
+import pay.tessaly.money.saga.Act;
+import pay.tessaly.api.finance.AuditFeed;
+import pay.tessaly.api.finance.HoldRoutes;
+import pay.tessaly.money.finance.Hold;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import pay.tessaly.api.FundingJson;
@@ -66,6 +71,15 @@ public final class EventViews {
         GatewayRoster roster = GatewayRoster.of(placement);
         if (event.kind() != Stored.FILED) {
             return view(event, roster, showCheckout);
+        }
+        if (Finance.isHoldEvent(event.key())) {
+            Hold hold = Hold.read(new Decoder(event.value()));
+            Hold.Release release = hold.release();
+            return new Event.View(
+                    release == null ? EventTypes.HOLD_PLACED : EventTypes.HOLD_RELEASED,
+                    event.key(),
+                    release == null ? hold.createdAtMs() : release.atMs(),
+                    json -> HoldRoutes.show(hold, json));
         }
         if (Finance.isFinishedRun(event.key())) {
             Run run = Run.read(new Decoder(event.value()));
@@ -150,6 +164,16 @@ public final class EventViews {
                         Funds.nameOf(funds.checkout(), funds.seller()),
                         funds.releasedAtMs(),
                         json -> PendingRoutes.view(funds, json));
+            }
+            case Stored.ACT -> {
+                long atMs = TimeSeries.timeIn(in);
+                Act act = Act.read(in);
+                // Each shard numbers its own records, and a restored one uses the lost numbers again.
+                String subject = String.join(" ", key, Long.toString(atMs), act.type(), act.checkout(), act.seller(), act.id());
+                yield new Event.View(EventTypes.AUDITED, subject, atMs, json -> {
+                    AuditFeed.view(act, atMs, json.writeObjectPropertyStart("record"));
+                    json.writeEndObject();
+                });
             }
             default -> throw MalformedException.unknown("event", event.kind());
         };

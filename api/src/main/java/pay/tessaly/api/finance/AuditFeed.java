@@ -1,5 +1,6 @@
 package pay.tessaly.api.finance;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -77,23 +78,25 @@ public final class AuditFeed {
                     json,
                     "events",
                     shown,
-                    each -> view(each.line, json.writeStringProperty("id", "a" + each.shard + '-' + each.line.end())));
+                    each -> view(each.line.act(), each.line.atMs(), json.writeStringProperty("id", "a" + each.shard + '-' + each.line.end())));
             json.writeStringProperty("next", new Cursor(0, ends).text(exchange.placement()))
                     .writeBooleanProperty("more", shown.size() < read.size() || unreadFromMs != Long.MAX_VALUE);
         });
     }
 
-    private static void view(AuditLog.Line line, JsonBuffer json) {
-        Act act = line.act();
+    public static void view(Act act, long atMs, JsonBuffer json) {
         Requesters.write(
                 act.requester(),
-                json.writeStringProperty("type", act.type()).writeStringProperty("timestamp", Json.time(line.atMs())));
+                json.writeStringProperty("type", act.type()).writeStringProperty("timestamp", Json.time(atMs)));
         Json.optional(json, "subject", act.id());
         Json.optional(json, "checkout", act.checkout());
         FundingJson.party(act.seller(), json);
         Json.optional(json, "currency", act.currency());
         if (act.amount() != 0) {
             json.writeNumberProperty("amount", act.amount());
+        }
+        if (!act.request().isEmpty()) {
+            json.writeName("request").writeRawValue(act.request().getBytes(StandardCharsets.UTF_8));
         }
     }
 }

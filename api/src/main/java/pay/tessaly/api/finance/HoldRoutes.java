@@ -122,7 +122,7 @@ public record HoldRoutes(boolean forAll) {
                         200, json -> Json.objects(json, "holds", answer.list(Hold::read), hold -> show(hold, json))));
     }
 
-    private static void show(Hold hold, JsonBuffer json) {
+    public static void show(Hold hold, JsonBuffer json) {
         json.writeStringProperty("id", hold.id())
                 .writeStringProperty("status", hold.released() ? "released" : "active");
         Json.optional(json, "seller", hold.seller());

@@ -49,7 +49,7 @@ final class Ledgers {
     }
 
     static void write(Exchange exchange, Shard shard, FinanceCommand command, Consumer<Decoder> then) {
-        exchange.write(shard, Requesters.sign(exchange, new LedgerCommand.OfFinance(command)), then);
+        exchange.write(shard, Requesters.signWithRequest(exchange, new LedgerCommand.OfFinance(command)), then);
     }
 
     /** Goes on at once, unless one of the names {@linkplain CardCheck#isSuspect must be found first}. */

@@ -33,7 +33,7 @@ record TaxWithdrawal(
                 endMs,
                 collected -> exchange.commit(
                         Ledgers.home(exchange).id(),
-                        Requesters.sign(
+                        Requesters.signWithRequest(
                                 exchange,
                                 new LedgerCommand.OfFinance(command.apply(new HeldTax.Reading(collected, delivered)))),
                         ok -> verdict(ok) != Verdict.OK,

@@ -21,6 +21,11 @@ final class ListedValues {
         endedLeg.withObject("/properties/seller").put("$ref", "Id");
         endedLeg.withObject("/properties/platform").put("$ref", "PlatformLeg");
         schemas.set("EndedLeg", endedLeg);
+
+        ObjectNode record = schemas.path("AuditEvent").asObject().deepCopy();
+        record.withObject("/properties").remove("id");
+        record.withArray("/required").removeIf(name -> name.asString().equals("id"));
+        schemas.set("AuditRecord", record);
         addEvents(schemas);
     }
 
@@ -55,6 +60,8 @@ final class ListedValues {
             case "refund" -> type.equals("refund.returned") ? "LateFact" : "Refund";
             case "payout" -> "Payout";
             case "adjustment" -> "Entry";
+            case "hold" -> "Hold";
+            case "audit" -> "Audited";
             case "run" -> "PayoutRun";
             case "break" -> "Break";
             case "funds" -> "Funds";

@@ -42,6 +42,20 @@ schemas:
       platform: {$ref: PlatformLeg}
       currency: {$ref: Currency}
       amount: {type: integer, format: int64}
+      request:
+        type: object
+        description: How to repeat a change of the books or the settings that leaves no trace at a gateway.
+        required: [method, path]
+        properties:
+          method: {type: string}
+          path: {type: string}
+          body: {type: object, additionalProperties: true}
+          withheld: {type: array, items: {type: string}, description: The fields that were left out of the body since they may hold secrets.}
+  Audited:
+    type: object
+    required: [record]
+    properties:
+      record: {$ref: AuditRecord}
   AuditPage:
     type: object
     required: [events, next, more]

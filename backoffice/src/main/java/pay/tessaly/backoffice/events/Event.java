@@ -2,6 +2,9 @@ package pay.tessaly.backoffice.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import pay.tessaly.money.saga.TimeSeries;
+import pay.tessaly.money.saga.Act;
+import pay.tessaly.money.part.AuditLog;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -63,7 +66,8 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
             case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
                 true;
             case Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT, Stored.NEW_HOLD -> true;
-            case Stored.FILED -> Finance.isAdjustment(item.key()) || Finance.isFinishedRun(item.key());
+            case Stored.ACT -> AuditLog.isEvent(item.value().fork());
+            case Stored.FILED -> Finance.isAdjustment(item.key()) || Finance.isFinishedRun(item.key()) || Finance.isHoldEvent(item.key());
             case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
             default -> false;
         };
@@ -92,6 +96,17 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
         boolean mayBeKnown =
                 clusterSettings.containsKey(Placement.NAME_SETTING) && !wasAddedLater && !oldKey.equals(key);
         return mayBeKnown ? new View(view.type, key, view.atMs, view.data, oldKey) : view;
+    }
+
+    /** Whether it is the audit record of adding or changing this webhook. */
+    boolean setsUp(Webhook webhook) {
+        if (kind != Stored.ACT) {
+            return false;
+        }
+        Decoder in = new Decoder(value);
+        TimeSeries.timeIn(in);
+        Act act = Act.read(in);
+        return act.type().equals("webhook.changed") && act.id().equals(webhook.id());
     }
 
     public static String typeOf(LateFact fact) {

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.events;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.money.saga.Stored;
@@ -9,6 +10,9 @@ public final class EventTypes {
     public static final String AUTHORIZED = "checkout.authorized";
     public static final String ADJUSTED = "adjustment.posted";
     public static final String RUN_FINISHED = "run.finished";
+    public static final String HOLD_PLACED = "hold.placed";
+    public static final String HOLD_RELEASED = "hold.released";
+    public static final String AUDITED = "audit.recorded";
 
     /** What a webhook gets that was given no types by a release before 0.5. */
     public static final List<String> BEFORE_0_5 = List.of(
@@ -34,11 +38,20 @@ public final class EventTypes {
             "break.resolved",
             "funds.released");
 
-    public static final List<String> ALL = Stream.concat(
+    public static final List<String> BEFORE_0_7 = Stream.concat(
                     BEFORE_0_5.stream(), Stream.of(AUTHORIZED, ADJUSTED, RUN_FINISHED))
             .toList();
 
+    public static final List<String> ALL = Stream.concat(
+                    BEFORE_0_7.stream(), Stream.of(HOLD_PLACED, HOLD_RELEASED, AUDITED))
+            .toList();
+
     private EventTypes() {}
+
+    /** Those that every node of a cluster at this level knows. */
+    public static List<String> at(FeatureLevel level) {
+        return level.atLeast(FeatureLevel.V0_7) ? ALL : level.atLeast(FeatureLevel.V0_5) ? BEFORE_0_7 : BEFORE_0_5;
+    }
 
     /** Whether a kind of record can give this type. A reader that wants none of a kind's types needn't read its values. */
     static boolean canGive(int kind, String type) {
@@ -51,7 +64,8 @@ public final class EventTypes {
             case "payout.paid", "payout.failed", "payout.returned" -> kind == Stored.PAYOUT;
             case "break.opened", "break.resolved" -> kind == Stored.BREAK;
             case "funds.released" -> kind == Stored.RELEASED_FUNDS || kind == Stored.RELEASE_EVENT;
-            case ADJUSTED, RUN_FINISHED -> kind == Stored.FILED;
+            case ADJUSTED, RUN_FINISHED, HOLD_PLACED, HOLD_RELEASED -> kind == Stored.FILED;
+            case AUDITED -> kind == Stored.ACT;
             default -> kind == Stored.LATE_FACT || kind == Stored.LATE_FACT_EVENT;
         };
     }

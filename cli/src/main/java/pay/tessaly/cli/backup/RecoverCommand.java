@@ -33,6 +33,9 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
     private static final int MAX_POLLS = 60;
     private static final int IDS_A_CALL = 200;
 
+    @Option(names = "--status", description = "Show which steps are done, and the next command. It changes nothing.")
+    private boolean status;
+
     @Option(
             names = "--gateways",
             split = ",",
@@ -74,6 +77,19 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
 
     @Override
     public Integer call() throws InterruptedException {
+        return status ? showStatus() : recover();
+    }
+
+    private int showStatus() throws InterruptedException {
+        if (resume || finish || sendUnsent || holds != null || !gateways.isEmpty() || !failing.isEmpty()) {
+            throw CommandFailure.misuse("--status changes nothing, and so takes no option that does");
+        }
+        RecoverySteps steps = RecoverySteps.read(remote());
+        output.say(steps.json(), steps.describe());
+        return 0;
+    }
+
+    private int recover() throws InterruptedException {
         if (sendUnsent && !resume && !finish) {
             throw CommandFailure.misuse("--send-unsent needs --resume");
         }

@@ -2,6 +2,8 @@ package pay.tessaly.cli.remote;
 
 import static pay.tessaly.client.Paths.path;
 
+import java.util.function.Function;
+import java.util.Optional;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -100,14 +102,17 @@ public record Remote(Connection connection) {
 
     /** Like {@link #get}, but what doesn't exist reads as missing. */
     public JsonNode find(String path) throws InterruptedException {
+        return getUnless(path, rejected -> rejected.status() == 404 ? MissingNode.getInstance() : null);
+    }
+
+    /** @param instead gives what stands for a rejection that is expected, or null */
+    public JsonNode getUnless(String path, Function<TessalyException.Rejected, @Nullable JsonNode> instead)
+            throws InterruptedException {
         return explaining(() -> {
             try {
                 return connection.send("GET", path, "").json();
             } catch (TessalyException.Rejected rejected) {
-                if (rejected.status() == 404) {
-                    return MissingNode.getInstance();
-                }
-                throw rejected;
+                return Optional.ofNullable(instead.apply(rejected)).orElseThrow(() -> rejected);
             }
         });
     }

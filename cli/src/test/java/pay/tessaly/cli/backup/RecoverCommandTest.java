@@ -3,6 +3,8 @@ package pay.tessaly.cli.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.time.Instant;
@@ -56,6 +58,33 @@ class RecoverCommandTest {
                         : "{\"stage\": \"searching\", \"caught_up\": true}"));
 
         assertThat(said).contains("`tpay resume checkouts`").doesNotContain("Payments are resumed");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            200 | "stage": "standby", "payouts_wait": true | Next: tpay promote
+            409 | "code": "not_promoted", "retriable": false | Next: tpay promote
+            200 | "stage": "replaying", "needs_gateways": true, "payouts_wait": true | Next: tpay recover --gateways a,b
+            200 | "stage": "replaying", "caught_up": true, "unsent_count": 2, "payouts_wait": true | Next: tpay recover
+            200 | "stage": "replaying", "caught_up": true, "payouts_wait": true | Next: tpay recover --resume
+            200 | "stage": "searching", "payouts_wait": true | Next: tpay open-payouts --gateways a,b --pending FILE
+            200 | "stage": "searching", "payouts_wait": false | Next: tpay recover --finish
+            404 | "code": "not_found", "retriable": false | No restore is under way: this cluster was never restored, or its restore is finished.
+            """)
+    void theStatusNamesTheNextCommandAndChangesNothing(int status, String restore, String line)
+            throws IOException, InterruptedException {
+        List<String> methods = new CopyOnWriteArrayList<>();
+        String said = run("recover --status", 0, exchange -> {
+            methods.add(exchange.getRequestMethod());
+            if (exchange.getRequestURI().getPath().endsWith("/restore")) {
+                StubNode.answer(exchange, status, '{' + restore + '}');
+            } else {
+                StubNode.answer(exchange, 200, "{\"gateways\": [{\"name\": \"a\"}, {\"name\": \"b\"}]}");
+            }
+        });
+
+        assertThat(said.lines()).contains(line);
+        assertThat(methods).containsOnly("GET");
     }
 
     /** One call is given up after 20 s. */

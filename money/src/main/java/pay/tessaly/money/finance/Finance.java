@@ -47,7 +47,7 @@ public final class Finance implements Encodable {
         this.payer = payer;
         balances = journal.balances();
         gatewayFunds = journal.gatewayFunds();
-        holds = new Holds(history, notices);
+        holds = new Holds(history, notices, level);
         sweeps = new Sweeps(history, level, journal, payer, holds);
         runs = new Runs(history, notices);
         schedules = new Schedules(history, runs);
@@ -64,8 +64,8 @@ public final class Finance implements Encodable {
             case FinanceCommand.RemitIfHeld(FinanceCommand.Remit remit) ->
                 remittances.remit(remit, false, nowMs, effects);
             case FinanceCommand.PlaceHold place -> holds.place(place, nowMs, effects);
-            case FinanceCommand.ReleaseHold release -> holds.release(release, nowMs, level.get(), effects);
-            case FinanceCommand.ReleaseHoldOnce once -> holds.releaseOnce(once, nowMs, level.get(), effects);
+            case FinanceCommand.ReleaseHold release -> holds.release(release, nowMs, effects);
+            case FinanceCommand.ReleaseHoldOnce once -> holds.releaseOnce(once, nowMs, effects);
             case FinanceCommand.CopyHold(Hold hold) -> holds.merge(hold);
             case FinanceCommand.StartRun(String id, Terms terms) -> runs.start(id, terms, "", nowMs, effects);
             case FinanceCommand.CancelRun(String id) -> runs.cancel(id, effects);
@@ -158,6 +158,11 @@ public final class Finance implements Encodable {
 
     public static boolean isFinishedRun(String key) {
         return key.startsWith(Filed.prefixOf(Runs.FILED_AS));
+    }
+
+    /** Whether a filed record with this key is a {@link Hold} as it was just after it was placed or released. */
+    public static boolean isHoldEvent(String key) {
+        return key.startsWith(Filed.prefixOf(Holds.EVENTS_FILED_AS));
     }
 
     static Reply found(@Nullable Encodable value) {

@@ -1,5 +1,6 @@
 package pay.tessaly.money.finance;
 
+import java.util.function.Supplier;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,6 +18,8 @@ import pay.tessaly.money.saga.Verdict;
 
 /** The holds on one shard's sellers, and its copy of those on all sellers. */
 public final class Holds implements Encodable {
+    static final String EVENTS_FILED_AS = "hold-event";
+
     private static final int MAX_PER_SELLER = 100;
 
     private final NavigableMap<String, Hold> active = new TreeMap<>();
@@ -24,9 +27,15 @@ public final class Holds implements Encodable {
     /** The requests that found no hold to release. */
     private final Filed<FinanceCommand> missed;
 
-    private final Notices notices;
+    /** One for each placing and release, on the shard that decided it. Since V0_7. */
+    private final Filed<Hold> events;
 
-    Holds(ShardHistory history, Notices notices) {
+    private final Notices notices;
+    private final Supplier<FeatureLevel> level;
+
+    Holds(ShardHistory history, Notices notices, Supplier<FeatureLevel> level) {
+        this.level = level;
+        events = new Filed<>(history, EVENTS_FILED_AS, Hold::read);
         released = new Filed<>(history, "hold", Hold::read);
         missed = new Filed<>(history, "missed-release", FinanceCommand::read);
         this.notices = notices;
@@ -62,12 +71,12 @@ public final class Holds implements Encodable {
         return change(new Hold(asked.seller(), asked.id(), asked.reason(), asked.keyName(), nowMs, null));
     }
 
-    Reply release(FinanceCommand.ReleaseHold asked, long nowMs, FeatureLevel level, Effects effects) {
+    Reply release(FinanceCommand.ReleaseHold asked, long nowMs, Effects effects) {
         Hold known = find(asked.seller(), asked.id());
         if (known == null) {
             return Verdict.NOT_FOUND;
         }
-        Hold.Release release = level.atLeast(FeatureLevel.V0_5)
+        Hold.Release release = level.get().atLeast(FeatureLevel.V0_5)
                 ? new Hold.Release(asked.origin().requester().key(), Math.max(known.createdAtMs(), nowMs))
                 : Hold.Release.UNRECORDED;
         if (known.released()) {
@@ -79,12 +88,12 @@ public final class Holds implements Encodable {
         return change(known.with(release));
     }
 
-    Reply releaseOnce(FinanceCommand.ReleaseHoldOnce once, long nowMs, FeatureLevel level, Effects effects) {
+    Reply releaseOnce(FinanceCommand.ReleaseHoldOnce once, long nowMs, Effects effects) {
         String request = Long.toString(once.request());
         if (missed.find(request) != null) {
             return Verdict.NOT_FOUND;
         }
-        Reply reply = release(once.asked(), nowMs, level, effects);
+        Reply reply = release(once.asked(), nowMs, effects);
         if (reply == Verdict.NOT_FOUND) {
             missed.add(request, once);
         }
@@ -93,6 +102,9 @@ public final class Holds implements Encodable {
 
     private Reply change(Hold hold) {
         merge(hold);
+        if (level.get().atLeast(FeatureLevel.V0_7)) {
+            events.add((hold.released() ? "released:" : "placed:") + Saga.key(hold.seller(), hold.id()), hold);
+        }
         if (hold.seller().equals(Hold.ALL_SELLERS)) {
             notices.add(new FinanceCommand.CopyHold(hold));
         }

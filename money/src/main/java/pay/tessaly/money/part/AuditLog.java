@@ -1,5 +1,6 @@
 package pay.tessaly.money.part;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.base.Decoder;
@@ -81,6 +82,7 @@ public final class AuditLog implements Part {
 
     private final ShardHistory history;
     private final TimeSeries acts;
+    private boolean makesEvents;
 
     public AuditLog(ShardHistory history) {
         this.history = history;
@@ -88,7 +90,24 @@ public final class AuditLog implements Part {
     }
 
     void add(Act act, long nowMs) {
-        acts.append(nowMs, act);
+        acts.append(nowMs, out -> {
+            act.write(out);
+            if (makesEvents) {
+                out.flag(true);
+            }
+        });
+    }
+
+    /** Only the records from V0_7 on are, so that an upgrade adds nothing to the part of the event feed that readers have passed. */
+    public static boolean isEvent(Decoder record) {
+        TimeSeries.timeIn(record);
+        Act.read(record);
+        return record.remaining() > 0;
+    }
+
+    @Override
+    public void upgrade(FeatureLevel level) {
+        makesEvents = level.atLeast(FeatureLevel.V0_7);
     }
 
     /** @param id the same for each copy of the command */

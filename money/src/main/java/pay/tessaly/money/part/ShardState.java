@@ -51,7 +51,8 @@ public final class ShardState implements Encodable {
             effects.upgraded();
             return Reply.NONE;
         }
-        Requester signer = Signature.take(command);
+        Signature signature = Signature.take(command);
+        Requester signer = signature.requester();
         PartTag tag = PartTag.take(command);
         Part part = byTag.get(tag);
         if (part == null || !level.atLeast(tag.since())) {
@@ -59,7 +60,7 @@ public final class ShardState implements Encodable {
         }
         Reply reply = part.apply(command, nowMs, effects);
         for (Act act = effects.nextAct(signer); act != null; act = effects.nextAct(signer)) {
-            audit(act, nowMs);
+            audit(level.atLeast(FeatureLevel.V0_7) ? act.askedAs(signature.request()) : act, nowMs);
         }
         return reply;
     }

@@ -30,6 +30,12 @@ public final class TimeSeries implements Encodable {
         this.keyPrefix = keyPrefix;
     }
 
+    /** Reads a record's value up to what was appended. */
+    public static long timeIn(Decoder value) {
+        value.number();
+        return value.number();
+    }
+
     public void append(long atMs, Encodable value) {
         lastMs = Math.max(lastMs, atMs);
         history.append(

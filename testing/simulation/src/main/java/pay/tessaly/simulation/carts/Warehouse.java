@@ -30,6 +30,8 @@ public final class Warehouse implements Scenario {
             "leg.captured",
             "adjustment.posted",
             "run.finished",
+            "hold.placed",
+            "audit.recorded",
             "payout.paid");
 
     private final World world;
@@ -105,6 +107,9 @@ public final class Warehouse implements Scenario {
         String id = "w" + made++;
         if (made % 20 == 1) {
             ask("PUT", "/v1/payout-runs/" + id, "{\"currency\": \"EUR\"}", _ -> expected.add("run.finished " + id));
+        } else if (made % 10 == 4) {
+            String hold = "/v1/sellers/" + id + "/payout-holds/" + id;
+            ask("PUT", hold, "{\"reason\": \"fraud\"}", _ -> expected.add("hold.placed " + id));
         } else if (made % 5 == 2) {
             ask(
                     "PUT",
@@ -174,7 +179,7 @@ public final class Warehouse implements Scenario {
                 .map(event -> {
                     String type = event.path("type").asString();
                     String subject = switch (type) {
-                        case "checkout.authorized", "run.finished" -> "/data/id";
+                        case "checkout.authorized", "run.finished", "hold.placed" -> "/data/id";
                         case "adjustment.posted" -> "/data/seller";
                         default -> "/id";
                     };

@@ -112,8 +112,11 @@ class ReleasedClusterTest {
         assertThat(answers).isNotEmpty();
         assertThat(answers.valueStream().flatMap(answer -> {
                     String path = answer.path("path").asString();
-                    return differences(
-                            path + ' ', answer.path("body"), world.client().get(path));
+                    JsonNode now = world.client().get(path);
+                    // The restore's own steps are new events, which fall among the other shards' old ones.
+                    now.path("events").asArrayOpt().ifPresent(events -> events.removeIf(
+                            event -> event.at("/data/record/type").asString("").startsWith("restore.")));
+                    return differences(path + ' ', answer.path("body"), now);
                 }))
                 .isEmpty();
     }

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import pay.tessaly.backoffice.events.EventTypes;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -184,6 +185,7 @@ class RestoredEventsTest {
                 .get("/v1/events?limit=1000")
                 .path("events")
                 .valueStream()
+                .filter(event -> !event.path("type").asString().equals(EventTypes.AUDITED))
                 .toList();
     }
 }

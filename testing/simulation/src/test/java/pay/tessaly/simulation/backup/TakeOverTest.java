@@ -132,6 +132,7 @@ class TakeOverTest {
                         .get("/v1/events")
                         .path("events")
                         .valueStream()
+                        .filter(event -> !event.at("/data/record/type").asString("").matches("(archive|webhook)\\..*"))
                         .map(event -> event.path("id").asString())
                         .toList());
     }

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import pay.tessaly.backoffice.events.EventTypes;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,7 +138,7 @@ class FeedOrderTest {
 
         call("POST", "c0/legs/s/release", "");
 
-        assertThat(world.client().get("/v1/events?limit=1000").path("events"))
+        assertThat(world.client().get("/v1/events?limit=1000" + outcomesOnly()).path("events"))
                 .containsExactlyInAnyOrderElementsOf(before);
     }
 
@@ -169,8 +170,14 @@ class FeedOrderTest {
         }
     }
 
+    private String outcomesOnly() {
+        return world.placement().orElseThrow().featureLevel().atLeast(FeatureLevel.V0_7)
+                ? "&types=" + String.join(",", EventTypes.BEFORE_0_7)
+                : "";
+    }
+
     private JsonNode readPage(String cursor, int limit, List<String> events) {
-        JsonNode page = world.client().get("/v1/events?limit=" + limit + "&after=" + cursor);
+        JsonNode page = world.client().get("/v1/events?limit=" + limit + "&after=" + cursor + outcomesOnly());
         for (JsonNode event : page.path("events")) {
             JsonNode data = event.path("data");
             events.add(event.path("type").asString()

@@ -3,6 +3,8 @@ package pay.tessaly.simulation.world;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import pay.tessaly.backoffice.events.EventTypes;
+import java.util.stream.Stream;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -74,7 +76,7 @@ class WebhookDeliveryTest {
         time.passMs(3000);
 
         // A new leader may send one again, but must not change it.
-        assertThat(taken.stream().distinct())
+        assertThat(outcomes().distinct())
                 .hasSize(4)
                 .allSatisfy(event -> assertThat(event.get("timestamp")).isEqualTo(event.at("/data/finished_at")));
     }
@@ -349,7 +351,11 @@ class WebhookDeliveryTest {
 
     private void expectBothSales() {
         time.passMs(35_000);
-        assertThat(taken).map(event -> event.at("/data/id").asString()).containsOnly("c1", "c2");
+        assertThat(outcomes()).map(event -> event.at("/data/id").asString()).containsOnly("c1", "c2");
+    }
+
+    private Stream<JsonNode> outcomes() {
+        return taken.stream().filter(event -> !event.path("type").asString().equals(EventTypes.AUDITED));
     }
 
     private double lagS() {

@@ -1,0 +1,51 @@
+package pay.tessaly.api;
+
+import java.util.List;
+import java.util.Set;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.json.Json;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A request as its audit record keeps it, so that an operator can send it again after a restore has lost it. */
+final class AuditedRequest {
+    /** The log is kept for ever and sent to webhooks. So it leaves out any field that isn't known to hold no secret, as a URL may. */
+    private static final Set<String> KEPT = Set.of(
+            "amount", "bytes", "count", "credit", "currency", "debit", "direction", "disputed", "every_s", "expires_at",
+            "fee", "first_at", "gateway", "key_ttl_s", "max_amount", "minimum", "name", "names", "note", "overlap_s",
+            "payout_rate", "platform_share", "profile", "rate", "reason", "refund_rate", "resolution", "scope", "state",
+            "tax", "types", "wait");
+
+    private static final int MAX_BODY_CHARS = 8000;
+
+    private AuditedRequest() {}
+
+    /** Empty while a node of an earlier release may have to read it. */
+    static String of(Exchange exchange) {
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_7)) {
+            return "";
+        }
+        ObjectNode request = Json.MAPPER
+                .createObjectNode()
+                .put("method", exchange.request().method())
+                .put("path", exchange.request().target().split("\\?", 2)[0]);
+        if (bodyOf(exchange) instanceof ObjectNode body && body.toString().length() <= MAX_BODY_CHARS) {
+            List<String> withheld = body.propertyNames().stream()
+                    .filter(name -> !KEPT.contains(name) && name.matches("[a-z_]+"))
+                    .toList();
+            request.set("body", body.retain(KEPT));
+            withheld.forEach(name -> request.withArrayProperty("withheld").add(name));
+        }
+        return request.toString();
+    }
+
+    /** A call that takes no body doesn't look at one. */
+    private static JsonNode bodyOf(Exchange exchange) {
+        try {
+            return Json.MAPPER.readTree(exchange.request().body());
+        } catch (JacksonException _) {
+            return Json.MAPPER.missingNode();
+        }
+    }
+}
